@@ -14,7 +14,7 @@ The delimiters are gone. The count comes from the archiver, which reads only rec
 |---|---|
 | A run keeps the copy with the shortest metadata, so an export that is posted beside its originals loses some marks | The digest is that of the record IDs, and a run with exactly that set is whole. Offline, all copies count |
 | Should a cluster count all copies too? | No. An archive keeps one, so a gate would change its decision seconds after the seal |
-| Two overlapping exports in one run | `runs submit` checks the counts, and then removes the marks. Through the API, the run is refused although it is whole |
+| Two overlapping exports in one run | `runs submit` checks the counts, and then removes the marks. Through the API, the run is refused although it is whole. With one copy of each record, only a search of all subsets could match the shorter export's digest. Removing the marks in `submit_many` would hide a call that was killed, and sending the records again without them would double every copy |
 | The export of a run that holds a cut export | Replacing the mark would hide the cut, and a survey would delay the first byte. A record keeps its earlier values; an equal record set adds none |
 | `runs amend --exclude-worker` | It removes the marks if the source's exports are whole, and otherwise keeps them |
 | A cut inside the last cell of a row | With the count last, `…-20` would become a valid `…-2`. The digest is last, and has a fixed length |

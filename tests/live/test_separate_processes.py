@@ -4,7 +4,7 @@ import os
 import re
 
 import pytest
-from inspect_ai.scorer import accuracy, scorer
+from inspect_ai.scorer import accuracy, scorer, stderr
 
 import forkline
 from forkline.live import inspect_hook, inspect_reporter
@@ -121,3 +121,26 @@ def test_run_that_is_completed_after_an_outage_keeps_its_questions(
     assert try_on_cluster("runs", "submit", f"{run_id}-b", *options).exit_code == PASSED
     outcome = try_on_cluster("compare", run_id, f"{run_id}-b", "--at-least=0")
     assert outcome.exit_code == expected_code, outcome
+
+
+@scorer(metrics=[accuracy(), stderr(cluster="passage")])
+def clustered():
+    return renamed()
+
+
+@pytest.mark.parametrize("is_declared", [False, True])
+def test_task_needs_no_field_by_which_another_declares_clusters(
+    write_log, report_live, report_task, try_on_cluster, client, run_id, is_declared
+):
+    if not is_declared:
+        client.create_run(run_id, cluster_by="passage")
+    samples = [make_sample([n % 2], f"a {n}", passage=n % 4) for n in range(20)]
+    with report_live():
+        write_log(samples, name="a", scorer=clustered() if is_declared else renamed())
+    report_task("b", renamed())
+    client.seal(run_id)
+    options = "--metric=score", "--branch-depth=0", "--at-least=0", "--json"
+    logs, live = (try_on_cluster("check", name, *options) for name in ("logs/", run_id))
+    assert live.exit_code in ([PASSED] if is_declared else [INVALID, REFUSED]), live
+    if is_declared:
+        assert live.parse_json()["gate_interval"] == logs.parse_json()["gate_interval"]

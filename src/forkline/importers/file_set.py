@@ -405,6 +405,8 @@ class FileSet:
         """Refuse a log that lacks a field by which the method is to group or weight its tests."""
         # Clusters that a log declares apply without the option too, whatever the other logs have.
         declared = {(log.cluster_by, "--cluster-by") for log in self.logs}
+        if self._options.is_declared_cluster:
+            declared.add((self._options.cluster_by, "--cluster-by"))
         for name, flag in self._options.method_tags.items():
             for log in self.logs if flag != "--where" and (name, flag) not in declared else ():
                 if name not in log.tags:

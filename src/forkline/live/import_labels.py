@@ -36,3 +36,13 @@ def find_record_with_content_ids(client: Client, run_id: str) -> Record | None:
             if description and description.definition.kind == "Inspect AI log" and record.trial:
                 return None if description.definition.test_id == "name" else record
     return None
+
+
+def has_declared_clusters(client: Client, run_id: str, tag: str) -> bool:
+    """Return whether one of the run's first records is of a log that declares clusters by `tag`."""
+    with contextlib.closing(client.export_records(run_id, raw=True)) as records:
+        descriptions = (
+            read_import_description(record.metadata or {}, record.scores or {})
+            for record in islice(records, _PROBED_RECORD_COUNT)
+        )
+        return any(item and item.definition.cluster_by == tag for item in descriptions)

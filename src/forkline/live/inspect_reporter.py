@@ -23,7 +23,11 @@ from forkline.importers.model.field_sketches import FieldSketch, list_lost_tags
 from forkline.importers.model.import_description import AbsentLog
 from forkline.importers.model.imported_log import ImportedLog
 from forkline.importers.model.run_labels import MODEL_LABEL, TEST_ID_LABEL, build_import_labels
-from forkline.live.import_labels import find_record_with_content_ids, set_import_labels
+from forkline.live.import_labels import (
+    find_record_with_content_ids,
+    has_declared_clusters,
+    set_import_labels,
+)
 from forkline.live.metric_aliases import encode_metric_aliases, may_need_aliases
 from forkline.live.record_sender import RecordSender
 from forkline.live.report_markers import write_report_marker
@@ -59,6 +63,7 @@ class InspectReporter:
         self._is_unlabeled = False  # the token could not record that the run names its tests
         self._has_followed_run = False  # its labels say which test IDs it has
         self._log_locations: list[str] = []
+        self._declared_clusters: set[str | None] = set()  # the `cluster_by` of each task
         self._lacks_marker = False  # neither a label nor a marker says so for some log
 
     def start_task(self, header: EvalLog) -> None:
@@ -107,6 +112,7 @@ class InspectReporter:
 
     def _encode_plan(self, task: RunningTask) -> list[bytes]:
         options = self._prepare_run(task)
+        self._declared_clusters.add(task.cluster_by)
         self._tasks[task.header.eval.eval_id] = task, options
         if self._imported_record:  # A plan has only the names of its samples.
             return encode_absent_logs_on_record(self._imported_record, [task.absent_log])
@@ -203,7 +209,14 @@ class InspectReporter:
     def _encode_log(self, eval_id: str, location: str) -> list[bytes]:
         if eval_id not in self._tasks:
             return []
-        task, options = self._tasks.pop(eval_id)
+        task, options = self._tasks[eval_id]
+        # As among files, a task need not have the field by which another declares its clusters.
+        if (tag := options.cluster_by) and tag not in self._declared_clusters:
+            with contextlib.suppress(ForbiddenError):
+                if has_declared_clusters(self._client, self._run_id, tag):
+                    self._declared_clusters.add(tag)
+        del self._tasks[eval_id]  # only now, because this call is repeated after an outage
+        options = replace(options, is_declared_cluster=tag in self._declared_clusters)
         return self._import_log(location, task.select_log_options(options))
 
     def _import_log(

@@ -84,6 +84,7 @@ class ImportOptions:
     allow_unscored: bool = False  # the files are a part of a run, so all scores may be null
     is_run_metric: bool = False  # `metric` is that of a run, and not the caller's choice
     is_run_test_id: bool = False  # the same for `test_id`
+    is_declared_cluster: bool = False  # another log of the run declares `cluster_by`
 
     @property
     def declares_one_metric(self) -> bool:
