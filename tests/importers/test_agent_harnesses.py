@@ -91,6 +91,25 @@ def test_harbor_job_with_two_agents_needs_a_choice(tmp_path):
     assert pool_files(tmp_path, where={"model": "other@llm"})[0].estimate == 1
 
 
+@pytest.mark.parametrize(
+    ("retry_count", "policy", "is_partial"),
+    [
+        (2, {"exclude_exceptions": []}, True),
+        (2, {"exclude_exceptions": None, "include_exceptions": ["AgentTimeoutError"]}, True),
+        (0, {"exclude_exceptions": []}, False),
+        (2, {"exclude_exceptions": None, "include_exceptions": ["DaytonaError"]}, False),
+        (2, {"exclude_exceptions": ["AgentTimeoutError"]}, False),
+        (2, {}, False),
+    ],
+)
+def test_harbor_job_that_retried_timeouts_is_partial(tmp_path, retry_count, policy, is_partial):
+    path = write_harbor_job(tmp_path, HARBOR_REWARDS) / "result.json"
+    job = json.loads(path.read_text())
+    write_json(path, job | {"stats": job["stats"] | {"n_retries": retry_count}})
+    write_json(tmp_path / "config.json", {"retry": {"max_retries": 3} | policy})
+    assert bool(pool_files(tmp_path)[1]) == is_partial
+
+
 def test_harbor_job_without_a_failed_trial_is_partial(tmp_path):
     write_harbor_job(tmp_path, HARBOR_REWARDS)
     (tmp_path / "task-2__agent0" / "result.json").unlink()

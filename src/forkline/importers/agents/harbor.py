@@ -21,6 +21,7 @@ from forkline.importers.agents.agent_settings import flatten_settings, split_set
 from forkline.importers.model.file_errors import name_file_in_errors
 from forkline.importers.model.identities import IdentityKind, IdentityScope
 
+_AGENT_TIMEOUT = "AgentTimeoutError"
 _NEUTRAL_SETTING = re.compile(
     # The task has a checksum, and the agent's name and arguments are compared by other names.
     r"task|agent\.(name|kwargs)|schema_version|trial_name|trials_dir|job_id|source_trial"
@@ -175,6 +176,16 @@ class _Evaluation(Struct):
 
 class _Stats(Struct):
     evals: dict[str, _Evaluation] = {}
+    n_retries: int = 0
+
+
+class _RetryConfig(Struct):
+    include_exceptions: list[str] | None = None
+    exclude_exceptions: list[str] | None = msgspec.field(default_factory=lambda: [_AGENT_TIMEOUT])
+
+
+class _JobConfig(Struct):
+    retry: _RetryConfig = msgspec.field(default_factory=_RetryConfig)
 
 
 class _Job(Struct):
@@ -201,6 +212,16 @@ def _read_trials(directory: Path) -> list[_Trial]:
     return trials
 
 
+def _retries_timeouts(config_path: Path) -> bool:
+    """Return whether a job retries an agent that ran out of time. By default, Harbor does not."""
+    if not config_path.is_file():
+        return False
+    with name_file_in_errors(str(config_path)):
+        retry = parse_document(config_path.read_bytes(), _JobConfig, "Harbor configuration").retry
+    is_included = not retry.include_exceptions or _AGENT_TIMEOUT in retry.include_exceptions
+    return is_included and _AGENT_TIMEOUT not in (retry.exclude_exceptions or ())
+
+
 def read_harbor_job(data: bytes, path: Path | None) -> list[AgentJob]:
     """Return a job for each agent, model and data set."""
     job = parse_document(data, _Job, "Harbor job")
@@ -213,11 +234,18 @@ def read_harbor_job(data: bytes, path: Path | None) -> list[AgentJob]:
     for _, trial in sorted(trials_by_name.items()):
         groups["__".join([*trial.list_agent_names(), trial.source or "adhoc"])].append(trial)
     jobs = [_build_job(job, key, trials) for key, trials in groups.items()]
+    # A retry deletes the attempt that it replaces, and a timeout is a failure of the agent.
+    lacks_timeouts = job.stats.n_retries and path and _retries_timeouts(path.parent / "config.json")
     for item in jobs:
         if (count := len(trials_by_name)) != job.n_total_trials:
             item.gaps.append(f"the job has {count:,} of its {job.n_total_trials:,} trials")
         elif job.finished_at is None:
             item.gaps.append("the job has finished_at=null, so it is running or was interrupted")
+        elif lacks_timeouts:
+            item.gaps.append(
+                f"the job retries {_AGENT_TIMEOUT} and has n_retries={job.stats.n_retries}, so it "
+                "may lack failed attempts"
+            )
     return jobs
 
 
