@@ -8,7 +8,7 @@
 
 | Option | Outcome |
 |---|---|
-| A random part in every stream ID | Not built. It changes the names of files and objects, and late streams that two histories open under one ID would no longer merge |
+| A random part in every stream ID | It would change the names of files and objects, and late streams that two histories open under one ID would no longer merge. The second fix avoids both |
 | Salvage every stream that the store does not list | Not built. The store may be the wrong one, and a node that is down during the creation would miss the moment |
 | Refuse to start | Not built. The files show exactly what to omit |
 | Set aside what a final checkpoint does not list | Chosen |
@@ -23,6 +23,11 @@ The disk's checkpoint now records whether its process closed the log, and that c
 
 **Cost.** Two more reads of the store at some starts. Such a start reads every run of the node, and restarts once.
 
-**Limit.** The evidence lasts for one start, so it does not help if an earlier release starts first, as in a downgrade, or if the copy is not of a clean stop (`tests/known_issues/test_overwritten_directories.py`).
+**Second fix.** That evidence lasts for one start, so it did not help if an earlier release started first, as in a downgrade, or if the copy was not of a clean stop.
+Every new stream ID now ends in a tag of nine digits, a hash of the time at which its run's first stream was opened. All streams of one run have the same tag in every history, so late streams still merge.
+Files, objects and placement use the ID without the tag: an archive already counts only with its stream's digest. Once the run ID is used again, the forgotten batches move to `salvaged/`.
+The first fix stays, because it also removes the later records of runs that the old store knows.
 
-**Tests.** `tests/replication/recovery/test_later_files.py`, and `test_copy_of_a_cluster_over_its_newer_files_has_no_later_records` in `tests/cluster/test_restored_files.py`.
+The tag adds 10 bytes to each stream in etcd, to each batch in a log, and to each part ID. A run that an earlier release creates on such a directory still gets the records.
+
+**Tests.** `test_later_files.py` and `test_overwritten_directories.py` in `tests/replication/recovery`, and `test_copy_of_a_cluster_over_its_newer_files_has_no_later_records` in `tests/cluster/test_restored_files.py`.

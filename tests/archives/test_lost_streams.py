@@ -141,8 +141,9 @@ def test_moved_run_continues_without_its_lost_part(is_removed):
         assert await client.submit(machine, [FIRST]) == "ok"
         run = await call_ingress(machine, lambda item: item.runs._lifecycle.read_run("x"))
         group = tuple(sorted(script.cluster.nodes.keys() - run.primary_stream.replicas))
+        stream_ids = [run.primary_stream.stream_id]
         await call_ingress(
-            machine, lambda item: RunMover(item.runs._lifecycle).route_run(run, [group], ["x#0"])
+            machine, lambda item: RunMover(item.runs._lifecycle).route_run(run, [group], stream_ids)
         )
         await asyncio.sleep(SETTLING_SECONDS)
         names = client.checker.stored.streams[0].replicas

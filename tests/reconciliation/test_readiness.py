@@ -162,7 +162,8 @@ def test_status_fails_until_a_reconnected_node_has_what_it_missed(is_store_reach
             while not (await get_cluster_status(others[0])).is_healthy:
                 await asyncio.sleep(0.01)
         handlers = cluster.network.servers[node.replica_name].handlers
-        assert (await handlers[PeekStream](PeekStream("open#0"))).record_count == 1
+        request = PeekStream(get_stored_run(cluster, "open").primary_stream.stream_id)
+        assert (await handlers[PeekStream](request)).record_count == 1
         assert node.get_status().missing_archive_count == 0
 
     simulate(steps)

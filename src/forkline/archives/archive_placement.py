@@ -16,6 +16,7 @@ from xxhash import xxh3_64_intdigest
 
 from forkline.metadata.model import Node, Run, Stream, get_replication_factor
 from forkline.rpc.node_context import NodeContext
+from forkline.storage.creation_tags import remove_creation_tag
 
 
 class Membership(NamedTuple):
@@ -52,7 +53,7 @@ def rank_replicas(context: NodeContext, stream: Stream) -> list[str]:
 
     Draining and removed nodes come last, because they may be dead.
     """
-    start = -zlib.crc32(stream.stream_id.encode()) % len(stream.replicas)
+    start = -zlib.crc32(remove_creation_tag(stream.stream_id).encode()) % len(stream.replicas)
     names = stream.replicas[start:] + stream.replicas[:start]
     members = Membership(context.directory.nodes, len(names)).list_members(names)
     return list(dict.fromkeys(members + names))
@@ -138,4 +139,4 @@ def _select_best(stream: Stream, nodes: Iterable[Node], copy_count: int) -> list
 
 
 def _get_rank(stream: Stream, node: Node) -> int:
-    return xxh3_64_intdigest(f"{stream.stream_id} {node.name}".encode())
+    return xxh3_64_intdigest(f"{remove_creation_tag(stream.stream_id)} {node.name}".encode())

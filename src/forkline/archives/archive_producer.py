@@ -130,7 +130,7 @@ class ArchiveProducer:
                     await salvage_batches(replica, self._reducers, run, stream, description)
 
     async def free_unlisted_streams(self, stream_ids: list[str]) -> None:
-        """Save and drop the batches of one run's streams that a forced recovery has lost.
+        """Save and drop the batches of one run's streams that the metadata store has lost.
 
         Raises:
             ForklineError: work remains; call again later.

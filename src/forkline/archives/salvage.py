@@ -21,6 +21,7 @@ from forkline.replication.witness.confirmation import ConfirmedRuns
 from forkline.schema import RunConfig
 from forkline.storage.archive_store import ArchiveStore
 from forkline.storage.batch_sets import omit_unfinished_transactions
+from forkline.storage.creation_tags import remove_creation_tag
 from forkline.storage.disk import Disk
 
 SALVAGE_DIRECTORY = "salvaged"
@@ -82,20 +83,26 @@ async def _keep_file(disk: Disk, source: str, stream_id: str, digest: str) -> No
 
 
 async def require_unlisted(replica: Replica, runs: ConfirmedRuns, stream_id: str) -> None:
-    """Raise unless a forced recovery has lost the stream, and no node is left to return with it."""
+    """Raise unless no run lists the stream, and none ever will.
+
+    That holds if a forced recovery has lost it, and no node is left to return with it. Without such
+    a recovery, it holds once another run has been created under its run ID.
+    """
     context, generation = replica.context, replica.context.registry.generation
-    if not precedes_forced_recovery(stream_id, generation):
+    is_forced = precedes_forced_recovery(stream_id, generation)
+    for node in (await context.directory.refresh()).values() if is_forced else ():
+        if node.membership != "removed" and node.epoch <= generation.forgotten_epoch:
+            raise UnavailableError(f"node {node.name!r} may return with the stream {stream_id!r}")
+    run = None
+    with suppress(RunNotFoundError):
+        run = await runs.read_run(get_run_id(stream_id))
+    if run and any(stream.stream_id == stream_id for stream in run.streams):
+        raise UnavailableError(f"a disk has returned with the stream {stream_id!r}")
+    if not (is_forced or (run and run.tag_stream_id(remove_creation_tag(stream_id)) != stream_id)):
         raise UnavailableError(
             f"the metadata store lacks the stream {stream_id!r} of this node's log, as after a "
             "backup was copied over newer files; to discard its records, create and delete the run"
         )
-    for node in (await context.directory.refresh()).values():
-        if node.membership != "removed" and node.epoch <= generation.forgotten_epoch:
-            raise UnavailableError(f"node {node.name!r} may return with the stream {stream_id!r}")
-    with suppress(RunNotFoundError):
-        run = await runs.read_run(get_run_id(stream_id))
-        if any(stream.stream_id == stream_id for stream in run.streams):
-            raise UnavailableError(f"a disk has returned with the stream {stream_id!r}")
 
 
 async def salvage_unlisted_stream(replica: Replica, reducers: Reducers, stream_id: str) -> None:

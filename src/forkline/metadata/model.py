@@ -13,6 +13,7 @@ from forkline.errors import ConfigurationError, CorruptDataError, UnavailableErr
 from forkline.schema import RunConfig, RunState
 from forkline.settings import NodeSettings
 from forkline.storage.batch_sets import BatchSet
+from forkline.storage.creation_tags import add_creation_tag, remove_creation_tag
 
 # Version 1 has no checksum. Only a run with a `StoredObject` or an abridged result has version 4,
 # which is compressed: a reader of version 2 would ignore those fields. Version 3 is uncompressed.
@@ -423,6 +424,10 @@ class Run(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
         )
         return replace(self, streams=tuple(streams))
 
+    def tag_stream_id(self, stream_id: str) -> str:
+        """Return the ID under which this run opens the stream with the untagged `stream_id`."""
+        return add_creation_tag(stream_id, self.streams[0].opened_at)
+
     def get_stream(self, stream_id: str) -> Stream:
         for stream in self.streams:
             if stream.stream_id == stream_id:
@@ -448,7 +453,7 @@ def format_cluster_id(cluster_id: bytes) -> str:
 
 
 def format_stream_id(run_id: str, index: int, generation: Generation) -> str:
-    """Return the ID of a run's stream. Run IDs contain no '#'.
+    """Return the ID of a run's stream, without its creation tag. Run IDs contain no '#'.
 
     A forced recovery can forget a run whose batches some disks still have, and the run ID can then
     be used again. Later stream IDs therefore include the number of that recovery.
@@ -459,7 +464,7 @@ def format_stream_id(run_id: str, index: int, generation: Generation) -> str:
 
 def precedes_forced_recovery(stream_id: str, generation: Generation) -> bool:
     """Whether `generation` cannot have opened the stream, and never will."""
-    forced_number = stream_id.partition("#")[2].partition(".")[2]
+    forced_number = remove_creation_tag(stream_id).partition("#")[2].partition(".")[2]
     return int(forced_number or 0) != generation.last_forced_number
 
 

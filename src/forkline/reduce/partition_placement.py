@@ -8,6 +8,7 @@ from xxhash import xxh3_64_intdigest
 from forkline.metadata.model import Stream
 from forkline.rpc.transport import REDUCER_ROLE_PREFIX
 from forkline.schema import MAX_PARTITION_COUNT, RunConfig
+from forkline.storage.creation_tags import remove_creation_tag
 
 FIRST_REDUCER_ROLE = f"{REDUCER_ROLE_PREFIX}0"
 SMALL_RECORD_COUNT = 5000  # these are indexed in about 0.1 s
@@ -67,4 +68,4 @@ def count_shared_slots(reducer_count: int) -> int:
 
 
 def _hash_stream(stream: Stream) -> int:
-    return xxh3_64_intdigest(stream.stream_id.encode())
+    return xxh3_64_intdigest(remove_creation_tag(stream.stream_id).encode())

@@ -42,6 +42,7 @@ from forkline.schema import MissingWorkers, RunConfig
 from forkline.service.cluster_service import broadcast
 from forkline.service.request_guard import RunRequestGuard
 from forkline.service.scaling.placer import request_replicas
+from forkline.storage.creation_tags import add_creation_tag
 from forkline.utils.concurrency import Coalescer
 
 MAX_NAMED_WORKER_COUNT = 5
@@ -228,7 +229,7 @@ class Lifecycle:
     async def open_late_stream(self, run: Run) -> Run:
         """Add a stream after the final streams of `run`, unless another process has done so."""
         nodes = await self.context.directory.refresh()
-        stream = await self.plan_stream(run.run_id, len(run.streams), nodes)
+        stream = await self.plan_next_stream(run, nodes)
         stream = replace(stream, kind="late_records")
 
         def add_stream(current: Run) -> Run:
@@ -492,7 +493,10 @@ class Lifecycle:
         roster_stream = replace(
             stream, stream_id=format_stream_id(run_id, 1, self._registry.generation), kind="roster"
         )
-        streams = (stream, roster_stream) if config.roster_digest else (stream,)
+        streams = tuple(
+            replace(item, stream_id=add_creation_tag(item.stream_id, stream.opened_at))
+            for item in ((stream, roster_stream) if config.roster_digest else (stream,))
+        )
         planned = Run(
             run_id=run_id,
             config=config,
@@ -505,10 +509,15 @@ class Lifecycle:
             return run
         raise UnavailableError(f"the metadata store has lost run {run_id!r}")
 
+    async def plan_next_stream(self, run: Run, nodes: dict[str, Node]) -> Stream:
+        """Return a further stream of `run`, without committing it."""
+        stream = await self.plan_stream(run.run_id, len(run.streams), nodes)
+        return replace(stream, stream_id=run.tag_stream_id(stream.stream_id))
+
     async def plan_stream(
         self, run_id: str, index: int, nodes: dict[str, Node], *, is_new_run: bool = False
     ) -> Stream:
-        """Return a new stream on the least loaded group, without committing it.
+        """Return a new stream on the least loaded group, whose ID lacks its creation tag.
 
         With `is_new_run`, raise if the cluster already has `max_open_runs`.
         """

@@ -231,7 +231,7 @@ async def _fence_remaining_replicas(
     if (stream.kind, stream.state) == ("records", "open"):
         changed = changed.replace_stream(stream_id, is_evacuated=True, is_routed=False)
         if not changed.routed_streams:
-            successor = await lifecycle.plan_stream(run.run_id, len(run.streams), nodes)
+            successor = await lifecycle.plan_next_stream(run, nodes)
             successor = replace(successor, placement_version=run.placement_version + 1)
             changed = replace(changed, streams=(*changed.streams, successor))
         changed = changed.set_placement_version(run.placement_version + 1)

@@ -107,7 +107,7 @@ class RosterWriter:
         if run.result or lost is None or not (lost.is_missing or lost.is_abandoned):
             return run
         nodes = await lifecycle.context.directory.refresh()
-        stream = await lifecycle.plan_stream(run.run_id, len(run.streams), nodes)
+        stream = await lifecycle.plan_next_stream(run, nodes)
         changed = abandon_stream(run, lost.stream_id, {})
         changed = replace(changed, streams=(*changed.streams, replace(stream, kind="roster")))
         if (committed := await lifecycle.context.registry.replace_run(changed, run)) is None:

@@ -44,7 +44,7 @@ MAX_CONCURRENT_COMMITS = 32
 MAX_REFERENCE_COUNT = 2 * MAX_TRANSACTION_RECORDS
 
 # The stream ID after its run ID, the origin after its prefix, the first sequence number, the count.
-_PART_ID_PATTERN = re.compile(r"([0-9.]{1,20})-([0-9a-f]{16})-([0-9]{1,10})-([0-9]{1,4})")
+_PART_ID_PATTERN = re.compile(r"([0-9._]{1,30})-([0-9a-f]{16})-([0-9]{1,10})-([0-9]{1,4})")
 _REFERENCE = struct.Struct(f"<{RECORD_ID_SIZE}sIII")  # record ID, batch index, record index, size
 
 

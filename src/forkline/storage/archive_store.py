@@ -6,6 +6,7 @@ import logging
 from collections.abc import Sequence
 
 from forkline.errors import CorruptDataError, UnavailableError
+from forkline.storage.creation_tags import remove_creation_tag
 from forkline.storage.disk import Disk
 from forkline.storage.os_errors import NO_SPACE_ERRNOS
 from forkline.storage.read_errors import convert_read_errors, salvage_ranges
@@ -67,7 +68,8 @@ class ArchiveStore:
 
     @staticmethod
     def get_path(stream_id: str) -> str:
-        return f"{ARCHIVE_DIRECTORY}/{hashlib.sha256(stream_id.encode()).hexdigest()[:32]}.archive"
+        name = hashlib.sha256(remove_creation_tag(stream_id).encode()).hexdigest()[:32]
+        return f"{ARCHIVE_DIRECTORY}/{name}.archive"
 
     def has_file(self, stream_id: str) -> bool:
         return self.get_path(stream_id) in self.sizes

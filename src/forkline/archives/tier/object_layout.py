@@ -3,6 +3,7 @@
 import hashlib
 
 from forkline.metadata.model import StoredObject, format_cluster_id
+from forkline.storage.creation_tags import remove_creation_tag
 
 LAYOUT_VERSION = 1
 HOLDS_DIRECTORY = "holds"
@@ -41,7 +42,7 @@ class ObjectLayout:
         It has a hash of the run ID, because providers and their tools escape special characters
         differently.
         """
-        run_id, _, stream_number = stream_id.partition("#")
+        run_id, _, stream_number = remove_creation_tag(stream_id).partition("#")
         run_hash = hashlib.sha256(run_id.encode()).hexdigest()[:32]
         return f"{self.archive_directory}/{run_hash}/{stream_number}"
 

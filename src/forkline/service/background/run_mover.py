@@ -102,8 +102,9 @@ class RunMover:
                 for name in group
             ):
                 raise UnfitGroupError(group)
+            stream_id = format_stream_id(run.run_id, len(streams), context.registry.generation)
             stream = Stream(
-                stream_id=format_stream_id(run.run_id, len(streams), context.registry.generation),
+                stream_id=run.tag_stream_id(stream_id),
                 replicas=group,
                 epochs={name: nodes[name].epoch for name in group},
                 opened_at=context.get_unix_time(),
