@@ -11,7 +11,7 @@ Each is back with its original input and bound, as a strict expected failure if 
 | 120019271, a resubmission keeps getting 503 | The run has four archives. Their fetches outlast a request, and the simulator's cache dropped each after 0.3 s | The final reads use production's 10 s. The faulty phase keeps 0.3 s. With production's values and fetches of 4 to 30 s, every resubmission ended, after at most about four fetches' time. `tests/archives/tier/test_archive_cache.py` has one |
 | 120005359, the status keeps failing | A product bug: a process had cached epoch 3 of the removed node, and ignored the store's entry with epoch 1. The seed passes if the cache adopts that entry's membership | A strict expected failure on `NodeDirectory`, [since fixed](bugs/abandoned-epoch-hides-a-removal.md). Two attempts at a script on whole nodes ended in a right refusal of the store |
 | A summary object may be written twice | That would hide an upload with other bytes | Only equal bytes may be written again |
-| A script waited for a refusal of the store before it started an old device | If the device starts first, an export omits an acknowledged record, in 16 of 16 schedules. Nothing proves such a device old | That order is an expected failure, in `test_reclaimed_epochs.py` |
+| A script waited for a refusal of the store before it started an old device | If the device starts first, an export omits an acknowledged record, in 16 of 16 schedules. Nothing proves such a device old | That order became an expected failure, [since fixed](bugs/old-device-reclaims-an-epoch.md) |
 
 ## Methods and gates
 

@@ -86,6 +86,16 @@ def test_damage_outlasts_another_start_in_the_same_epoch_until_it_is_repaired():
     assert merge_nodes(repaired, damaged) == merge_nodes(damaged, repaired) == repaired
 
 
+def test_epoch_that_two_copies_of_a_directory_have_claimed_is_followed_by_an_unclaimed_one():
+    original = Node(name="a", url="", epoch=2, claim_ids={1: b"x", 2: b"y"})
+    copy = replace(original, epoch=3, claim_ids={1: b"x", 2: b"z", 3: b"z"})
+    merged = merge_nodes(copy, original)
+    assert merged == merge_nodes(original, copy) == replace(copy, epoch=5, claim_ids={})
+    assert merge_nodes(merged, original) == merge_nodes(merged, copy) == merged
+    assert merge_nodes(replace(copy, claim_ids={2: b"y", 3: b"z"}), original).epoch == 3
+    assert merge_nodes(replace(copy, directory_id="other"), original).epoch == 3
+
+
 def test_copy_on_an_old_disk_does_not_outvote_a_seal():
     pinned = replace(OPEN, version=OPEN.version + 1, pin_version=1)
     chosen = choose_run(pinned, {"a": FIRST, "b": pinned, "c": pinned}, {"c"})

@@ -122,14 +122,32 @@ def includes_node(later: Node | None, earlier: Node) -> bool:
     )
 
 
+def has_conflicting_claims(left: Node | None, right: Node) -> bool:
+    """Whether a restored store has given one epoch to two copies of the node's data directory."""
+    return (
+        left is not None
+        and left.directory_id == right.directory_id
+        and any(
+            right.claim_ids.get(epoch, value) != value for epoch, value in left.claim_ids.items()
+        )
+    )
+
+
 def merge_nodes(stored: Node | None, witnessed: Node) -> Node:
-    """Return the newest epoch with the newest membership, and no shutdown marker."""
+    """Return the newest epoch with the newest membership, and no shutdown marker.
+
+    After conflicting claims, each copy of the directory can lack what the other has confirmed. The
+    result then has an epoch that neither has claimed, so that both count as old.
+    """
     copies = (stored or witnessed, witnessed)
     member = max(copies, key=lambda node: node.membership_version)
     newest = max(copies, key=lambda node: node.epoch)
     # A restored store can give one epoch to two starts, of which only one has found damage.
     starts = [node for node in copies if node.epoch == newest.epoch]
     is_repaired = any(node.is_repaired for node in starts)
+    if has_conflicting_claims(stored, witnessed):
+        # A disk can have claimed the next epoch without committing it.
+        newest = replace(newest, epoch=newest.epoch + 2, claim_ids={})
     return replace(
         copy_membership(newest, member),
         damaged_before_epoch=0 if is_repaired else max(n.damaged_before_epoch for n in starts),

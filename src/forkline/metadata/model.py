@@ -101,6 +101,8 @@ class Node(msgspec.Struct, frozen=True, kw_only=True):
     zone: str | None = None
     addresses: dict[str, tuple[str, int]] = {}  # by role: replica, archiver, reducer-0, ...
     epoch: int = 0  # increases at every start of the replica
+    # By each of the last few epochs: the `CheckpointSlot.claim_id` of the disk that began it.
+    claim_ids: dict[int, bytes] = {}
     directory_id: str = ""
     # Other disks ran the epochs before this one. 0 once the node has recovered their streams.
     damaged_before_epoch: int = 0

@@ -153,8 +153,7 @@ def test_log_of_a_provably_old_disk_stays_damaged_after_a_recovery(has_missed_ep
         a.lose_power()
         reboot_with_volume(b, intact_volume._replace(files=files))
         bring_online([c])
-        # On a store that no node has refused, the old device could claim its missed epoch again.
-        # Nothing would then prove it old, which the fault model excludes for a damaged majority.
+        # `test_reclaimed_epochs.py` starts the old device before any node has refused the store.
         await progress.wait_until_resolved(
             lambda: "no refusal" if has_missed_epoch and cluster.metadata.is_in_order() else None
         )

@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import logging
+import random
 import struct
 from collections.abc import Mapping
 
@@ -30,6 +31,7 @@ SLOT_PATHS = ("checkpoint.0", "checkpoint.1")
 DECLARATION_MARKER_KIND = "current"
 BLOCK_BYTES = 4096
 SEQUENCE_BYTES = 8
+CLAIM_ID_BYTES = 4
 MAX_VERIFIED_PROCESSES = 8
 _HEADER = struct.Struct("<QI")  # the checksum and the size of the value
 
@@ -50,6 +52,8 @@ class CheckpointSlot(msgspec.Struct, frozen=True):
     observed_ctime_ns: int = 0
     # The process closed its log, and made the checkpoint final itself. False before 0.6.0.
     has_closed_log: bool = False
+    # Random for each `claimed_epoch`, so that an earlier copy of the disk claims it with another.
+    claim_id: bytes = b""
 
 
 class LocalCheckpoint:
@@ -88,6 +92,7 @@ class LocalCheckpoint:
         self._declaration_marker = NameMarker(disk, DECLARATION_MARKER_KIND)
         self._epoch_digest = b""  # precedes the position in `_commit_marker`
         self._verified_processes: list[ProcessIdentity] = []
+        self._claim_ids: dict[int, bytes] = {}  # by epoch
 
     async def load(self, host: Host) -> None:
         slots = [await self._disk.run(functools.partial(self._read_slot, p)) for p in SLOT_PATHS]
@@ -118,6 +123,7 @@ class LocalCheckpoint:
     ) -> None:
         self.lost_batches, self.witness_write_count = slot.lost_batches, slot.witness_write_count
         self._verified_processes = slot.verified_processes
+        self._claim_ids = {slot.claimed_epoch: slot.claim_id}
         self._observed_ctime_ns, self.has_closed_log = slot.observed_ctime_ns, slot.has_closed_log
         memory = find_final_memory(host, process)
         names = {process.memory_name, host.identify_process().memory_name}
@@ -210,9 +216,12 @@ class LocalCheckpoint:
                 await self.write(self._slot.checkpoint)
         return True
 
-    async def claim_epoch(self, epoch: int) -> None:
+    async def claim_epoch(self, epoch: int, rng: random.Random) -> bytes:
+        """Return the `CheckpointSlot.claim_id` of `epoch`, which is empty if the disk has none."""
         if self._slot and self._slot.claimed_epoch < epoch:
+            self._claim_ids = {epoch: rng.randbytes(CLAIM_ID_BYTES)}
             await self._write_slot(self._slot.checkpoint, epoch)
+        return self._claim_ids.get(epoch, b"")
 
     def record_verdict(self, *, is_damaged: bool) -> None:
         """Note whether this start has found the log complete. The next write stores that."""
@@ -325,6 +334,7 @@ class LocalCheckpoint:
             self.witness_write_count,
             self._observed_ctime_ns,
             self.has_closed_log,
+            self._claim_ids.get(claimed_epoch, b""),
         )
         async with self._write_lock:  # concurrent writes could tear both files
             self._slot = slot = replace(self._slot, sequence=self._slot.sequence + 1)

@@ -52,6 +52,7 @@ from forkline.utils.concurrency import retry_until_available
 
 SUPERSEDED_MARKER_PATH = "superseded.marker"  # empty
 REMOVAL_POLL_SECONDS = 1.0
+MAX_CLAIM_COUNT = 8  # of `Node.claim_ids`
 REMOVAL_MESSAGE = "the node was removed; stop it, or restart it to rejoin"
 # A node that has never started, or has run only 0.1.0, has cast no vote that its disk could lack.
 FIRST_WITNESS_PROTOCOL_VERSION = 2
@@ -205,8 +206,10 @@ class _Start:
         # The verdict on an epoch that the disk has not claimed can hide that on an earlier one.
         is_old = trust == Trust.DAMAGED or self._local_checkpoint.is_old_disk(last.epoch)
         self._local_checkpoint.record_verdict(is_damaged=is_old)
+        claim_ids = {e: v for e, v in previous.claim_ids.items() if e > epoch - MAX_CLAIM_COUNT}
         if not is_old:
-            await self._local_checkpoint.claim_epoch(epoch)
+            if claim_id := await self._local_checkpoint.claim_epoch(epoch, self._context.rng):
+                claim_ids[epoch] = claim_id
         elif last.epoch >= self._witness.get_stored_epoch():  # else the store is the old one
             await self._witness.mark_incomplete()  # first, since the new epoch hides the evidence
         lost_vote_epoch = self._find_lost_vote_epoch(previous, stored, history)
@@ -226,6 +229,7 @@ class _Start:
         node = replace(
             self._node,
             epoch=checkpoint.epoch,
+            claim_ids=claim_ids,
             member_since=self._context.get_unix_time() if has_joined else previous.member_since,
             damaged_before_epoch=_find_first_continuous_epoch(history),
             lost_vote_epoch=lost_vote_epoch,

@@ -540,7 +540,8 @@ class _Recovery:
     async def _adopt_generation(self) -> None:
         """Make the disk agree with a recovered store, whose revisions are unrelated to its own."""
         if own_node := self._copies.nodes.get(self._node.name):
-            await self._registry.merge_node(own_node)
+            # A conflict would condemn the disk that has taken part in the recovery, and may run.
+            await self._registry.merge_node(replace(own_node, claim_ids={}))
         last_forced_number = self._registry.generation.last_forced_number
         was_omitted = self._copies.header.generation.last_forced_number < last_forced_number
         layout, _ = await self._registry.read_layout()

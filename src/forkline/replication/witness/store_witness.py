@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from forkline.errors import ConfigurationError, StorageFullError, UnavailableError
 from forkline.metadata.group_layout import SLOT_COUNT, Layout, LayoutId, Names, get_slot
-from forkline.metadata.history import includes_node, includes_run
+from forkline.metadata.history import has_conflicting_claims, includes_node, includes_run
 from forkline.metadata.model import Node, NodeRestartError, Run, encode_value
 from forkline.metadata.registry import (
     CLUSTER_ID_KEY,
@@ -550,7 +550,7 @@ class Witness:
                 raise outcome
         nodes = {node.name: node for node in listing.result()}
         for name, witnessed in () if nodes == self.copies.nodes else self.copies.nodes.items():
-            if not includes_node(nodes.get(name), witnessed):
+            if not _continues_node(nodes.get(name), witnessed):
                 await self._refuse_node(witnessed)
         layout, revision = layout_read.result()
         if not layout.includes(self.layout):
@@ -602,7 +602,7 @@ class Witness:
 
     async def _refuse_node(self, witnessed: Node) -> NoReturn:
         current, revision = await self._registry.read_node(witnessed.name)
-        if includes_node(current, witnessed):
+        if _continues_node(current, witnessed):
             raise UnavailableError("the metadata store changed while it was compared with the disk")
         reason = f"it lacks a start or a drain of node {witnessed.name!r}"
         await self._refuse_store(reason, {NODES_PREFIX + witnessed.name: revision})
@@ -638,6 +638,10 @@ class Witness:
 
 def _get_epoch(nodes: Mapping[str, Node], name: str) -> int:
     return nodes[name].epoch if name in nodes else 0
+
+
+def _continues_node(current: Node | None, witnessed: Node) -> bool:
+    return includes_node(current, witnessed) and not has_conflicting_claims(current, witnessed)
 
 
 def _identify_start(node: Node) -> tuple[object, ...]:

@@ -2,18 +2,20 @@
 
 import asyncio
 
-from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
+import pytest
+
 from tests.replication.witness.test_old_disks import reboot_with_volume, take_provably_old_copy
 from tests.replication.witness.test_store_loss import restore_and_catch_up
 from tests.simulator import progress
-from tests.simulator.checker import PromiseViolationError
 from tests.simulator.home_steps import take_offline
 from tests.simulator.script import RECORD, Script, run_script
 from tests.simulator.store_faults import bring_online, recover_store
 
 
-@xfail_with_trigger("before any node refuses the store, nothing proves that the device is old")
-def test_export_omits_no_record_of_an_old_device_and_a_deleted_log(has_trigger):
+@pytest.mark.parametrize("start_count", [0, 1, 3])
+def test_export_omits_no_record_of_an_old_device_and_a_deleted_log(start_count):
+    """The old device starts `start_count` times before any node refuses the store."""
+
     async def steps(script: Script) -> None:
         cluster, (a, b, c) = script.cluster, script.list_replicas()
         old_volume = await take_provably_old_copy(a, has_missed_epoch=True)
@@ -28,7 +30,8 @@ def test_export_omits_no_record_of_an_old_device_and_a_deleted_log(has_trigger):
         files = {k: v for k, v in intact_volume.files.items() if not k.startswith("log/")}
         a.file_system.mount_volume(old_volume)
         b.file_system.mount_volume(intact_volume._replace(files=files))
-        if has_trigger:
+        for _ in range(start_count):
+            take_offline([a])
             bring_online([a])
             await asyncio.sleep(0.5)
         bring_online([b, c])
@@ -41,8 +44,4 @@ def test_export_omits_no_record_of_an_old_device_and_a_deleted_log(has_trigger):
         assert await script.client.export_records(c) == "unavailable"
         reboot_with_volume(b, intact_volume)
 
-    try:
-        run_script(steps)
-    except PromiseViolationError as error:
-        assert_correct("a read lacks acknowledged" not in str(error), error)
-        raise
+    run_script(steps)
