@@ -231,6 +231,8 @@ def test_damaged_objects_are_reported_and_never_served(bucket, start_cluster):
             create_sealed_run(client, run_id, generate_records(10, seed))
             wait_for_eviction(cluster, bucket, seed + 1)
             [keys[run_id]] = set(bucket.list_archive_keys()).difference(keys.values())
+        log_directory = cluster.nodes[0].data_directory / "log"
+        wait_until(lambda: not list(log_directory.glob("*.segment")), "the log has no copy")
         contents = {name: bytes(bucket.store.get(key).bytes()) for name, key in keys.items()}
         flipped = bytearray(contents["flipped"])
         flipped[len(flipped) // 2] ^= 1
