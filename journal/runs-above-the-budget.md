@@ -52,5 +52,4 @@ Ordinary runs of 40,000 workers, CPU milliseconds in one process, best of 7 in e
 
 ## Not solved
 
-The method keeps a design for every metric until the result is complete. With a roster or with retries, each design also has its own summaries, 137 bytes a record.
-Why the seal of the run with a roster peaks 1 GiB above its read was not diagnosed.
+The peak of the run with a roster came from [caches that ignored the budget](bugs/caches-of-a-reduce-ignored-the-budget.md). The rest is the hash tables, the method's arrays by record, and the heap's free pages.

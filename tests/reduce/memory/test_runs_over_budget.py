@@ -9,18 +9,24 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import msgspec
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
+import forkline
+from benchmarks.scenarios.runs_over_budget import generate_records as generate_shaped_records
 from forkline.errors import LimitExceededError, StorageFullError
+from forkline.pooling import methods
 from forkline.pooling.answers.run_index import RunSnapshot
 from forkline.pooling.index.record_chunk import iterate_chunks
-from forkline.pooling.pool import encode_records
+from forkline.pooling.pool import encode_records, run_rounds
+from forkline.records.placeholders import ValidRoster
 from forkline.reduce import dispatch
 from forkline.reduce.memory import index_cache
 from forkline.reduce.memory.stream_index import StreamIndex
 from forkline.reduce.streams.copy_files import CopyFiles
 from forkline.replication.reducers import RecordCounts
+from forkline.schema import PoolingOptions
 from forkline.settings import NodeSettings
 from tests.reduce.harness import (
     ROOT_NODE,
@@ -58,6 +64,23 @@ def test_stored_records_have_a_sealed_result(tmp_path, monkeypatch):
 
     expected = cluster.pool_offline(selection).replace(b'"provisional"', b'"sealed"')
     assert asyncio.run(compute_result()) == expected
+
+
+def test_caches_of_a_reduce_stay_within_the_limit_of_its_index(tmp_path):
+    limit_bytes = index_cache.MIN_INDEX_LIMIT_BYTES
+    records = list(generate_shaped_records("metrics", 4000))
+    roster = [{"worker_id": item["worker_id"], "tests": list(item["scores"])} for item in records]
+    stored = [*encode_records(records), *ValidRoster(roster).iterate_placeholders()]
+    entry = StreamIndex((), 0, 1, limit_bytes, create_scratch_space(tmp_path), True)
+    for chunk in iterate_chunks(b"".join(stored), has_batches=False):
+        entry._add_chunk(len(stored), chunk)
+    _, columns, snapshot = entry.get_record_set(entry.index.sort_records(np.arange(len(stored))))
+    result = run_rounds(methods.compute_result(columns, PoolingOptions(metric="m0")), [snapshot])
+    assert result.metrics == forkline.pool(records, metric="m0", roster=roster).metrics
+    scores = snapshot.scores.selection
+    caches = scores.cache, scores.sample_cache, snapshot.scores._samples
+    cached_bytes = sum(cache.max_bytes - cache._free_bytes for cache in caches)
+    assert cached_bytes + entry.index.kept_tables.size_bytes <= limit_bytes
 
 
 @pytest.mark.parametrize("limit_bytes", [300_000, 1_500_000])  # the second fits one run, not two

@@ -1,5 +1,6 @@
 """Everything that one reducer knows about a run: record IDs, one partition of the IDs, columns."""
 
+import sys
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, replace
 from functools import cached_property
@@ -226,13 +227,15 @@ class RunIndex:
         assert self.table, "only partition 0 has a record table"
         return self.table.count_workers(order.rows)
 
-    def take_snapshot(self, order: RecordOrder) -> RunSnapshot:
+    def take_snapshot(self, order: RecordOrder, max_cache_bytes: int = sys.maxsize) -> RunSnapshot:
         """Return the object that answers queries about `order`.
 
         A query of scores refers to the rows of `RecordColumns.with_placeholders`, if that is set.
         """
         selection = self._find_positions(order), len(order.rows)
-        scores = SelectedScores(self._scores.get_log(), order.rows, selection[0], self.kept_tables)
+        scores = SelectedScores(
+            self._scores.get_log(), order.rows, selection[0], self.kept_tables, max_cache_bytes
+        )
         evidence = planned_evidence = EvidenceSnapshot(self.evidence, *selection)
         if (reported := self.omit_placeholders(order)) is not order:
             selection = self._find_positions(reported), len(reported.rows)

@@ -67,22 +67,31 @@ class SelectedScores:
     """The part of `log` that belongs to the records at `rows`. Thread-safe.
 
     `row_positions` gives each row's position in record ID order, or -1 if it is not in the set.
+    The caches and the kept tables grow with `log`, up to `max_cache_bytes` together.
     """
 
-    def __init__(self, log: ScoreLog, rows: Array, row_positions: Array, kept: KeptTables) -> None:
+    def __init__(
+        self,
+        log: ScoreLog,
+        rows: Array,
+        row_positions: Array,
+        kept: KeptTables,
+        max_cache_bytes: int,
+    ) -> None:
         self.log, self.rows, self.row_positions = log, rows, row_positions
         self.key_count, self.record_count = len(log.test_ids), len(rows)
         self.other: SelectedScores | None = None  # the same partition of the compared run
         segment_bytes = log.segments.nbytes + log.summaries.nbytes
         log_bytes = min(segment_bytes, _MAX_SEGMENT_BYTES_PER_RECORD * len(rows))
         log_bytes += sum(x.nbytes for x in (log.keys, log.passes, log.values, log.id_words))
-        max_bytes = max(_MIN_CACHE_BYTES, _CACHE_BYTES_PER_LOG_BYTE * log_bytes)
+        max_bytes = min(_CACHE_BYTES_PER_LOG_BYTE * log_bytes, max_cache_bytes // 4)
+        max_bytes = max(_MIN_CACHE_BYTES, max_bytes)
         # The many arrays of slices are used briefly, and must not evict the tables that they need.
         self.cache, self.sample_cache = TableCache(max_bytes), TableCache(max_bytes // 2)
         self.score_count = len(log.passes) + len(log.values)  # in the whole index
         kept = choose_kept_tables(log, kept)
         self._row_summaries = kept.rows
-        score_bytes = _KEPT_BYTES_PER_SCORE * self.score_count
+        score_bytes = min(_KEPT_BYTES_PER_SCORE * self.score_count, max_cache_bytes // 2)
         self.tables = SnapshotTables(kept, max(2 * max_bytes, score_bytes))
         self._latest_log = kept.share_log(log)
 

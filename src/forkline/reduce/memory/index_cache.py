@@ -695,7 +695,7 @@ def _take_snapshots(
 ) -> list[tuple[str, RunSnapshot, list[ArrayFile]]]:
     """Return the digest, the snapshot and the mapped files for each order of `sort_records`."""
     files, orders = list(entry.array_files.values()), entry.sort_records(selections)
-    return [(order.digest, entry.index.take_snapshot(order), files) for order in orders]
+    return [(order.digest, entry.take_snapshot(order), files) for order in orders]
 
 
 def _has_outgrown(key: IndexKey, other_key: IndexKey) -> bool:

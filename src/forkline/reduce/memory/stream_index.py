@@ -289,11 +289,15 @@ class StreamIndex:
         item = self.record_set
         if item is None or not np.array_equal(item.rows, order.rows):
             item = self.record_set = None  # frees its memory first
-            columns, snapshot = self.index.build_columns(order), self.index.take_snapshot(order)
+            columns, snapshot = self.index.build_columns(order), self.take_snapshot(order)
             item = self.record_set = IndexedSet(order.rows, columns, snapshot)
             return item
         copies = self.index.select_copies(order)
         return item._replace(columns=dataclasses.replace(item.columns, copies=copies))
+
+    def take_snapshot(self, order: RecordOrder) -> RunSnapshot:
+        """The work in progress has as much of the budget as the indexes. Blocks."""
+        return self.index.take_snapshot(order, self._max_size_bytes)
 
     def narrow_selection(self, selection: Selection, record_ids: set[bytes]) -> Selection:
         """Return `selection` with only the batches that hold `record_ids`, if known. Blocks."""
