@@ -31,6 +31,7 @@ class S3Server:
 
     def __init__(self, monkeypatch: pytest.MonkeyPatch) -> None:
         self.refused_methods: set[str] = set()
+        self.refused_read_prefixes: tuple[str, ...] = ()  # of keys below `url`
         self.is_responsive = threading.Event()
         self.is_responsive.set()
         self._application = create_backend_app("s3")
@@ -59,7 +60,11 @@ class S3Server:
 
     def _handle_request(self, environment, start_response):
         self.is_responsive.wait()
-        if environment["REQUEST_METHOD"] in self.refused_methods:
+        method = environment["REQUEST_METHOD"]
+        key = environment["PATH_INFO"].removeprefix(self.url.removeprefix("s3:/") + "/")
+        if method in self.refused_methods or (
+            method == "GET" and key.startswith(self.refused_read_prefixes)
+        ):
             start_response("403 Forbidden", [("Content-Length", str(len(REFUSAL_BODY)))])
             return [REFUSAL_BODY.encode()]
         return self._application(environment, start_response)

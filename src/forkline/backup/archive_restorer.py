@@ -9,8 +9,10 @@ from forkline.backup.backup_files import (
     describe_archive,
     format_archive_name,
     get_creation_fields,
+    open_archive,
 )
 from forkline.backup.backup_store import BackupStore
+from forkline.backup.store_errors import UnreadableFileError
 from forkline.backup_schema import (
     ArchivedRunRestoration,
     RestoreCompletion,
@@ -66,6 +68,10 @@ def restore_archives(
             records=_upload_archive(client, store, entry, "records", entry.records_digest),
         )
         client.restore_archived_run(run.run_id, request)
+    except UnreadableFileError:
+        # The manifest has the roster too. Without its records, a run would stay restoring.
+        with open_archive(store, run.run_id, entry.records_digest):
+            return False
     except (
         ConflictError,
         CorruptDataError,

@@ -3,14 +3,16 @@
 import contextlib
 import tempfile
 from collections.abc import Iterator
-from pathlib import Path
+from pathlib import Path, PurePosixPath
 
 import obstore
 from obstore.exceptions import AlreadyExistsError
 
-from forkline.backup.store_errors import MissingFileError
-from forkline.errors import ConflictError
+from forkline.backup.store_errors import MissingFileError, UnreadableObjectError
+from forkline.errors import ConflictError, ObjectStoreError
 from forkline.utils.buckets import MAX_SMALL_BODY_BYTES, convert_errors, open_bucket
+
+PROBE_NAME = "absent"  # no backup has a file of this name
 
 
 class BucketStore:
@@ -35,13 +37,38 @@ class BucketStore:
 
     @contextlib.contextmanager
     def open_file(self, name: str) -> Iterator[Path]:
+        """Raises `UnreadableObjectError` unless a failed read is due to an outage of the bucket.
+
+        MinIO answers 503 for an object with a changed bit, as it does in an outage.
+        """
         with self.create_temporary_path() as path:
-            with open(path, "wb") as file, convert_errors("read", name):
+            for is_last_attempt in False, True:
                 try:
-                    file.writelines(obstore.get(self._store, name).stream())
-                except FileNotFoundError:
-                    raise MissingFileError(f"the backup lacks {self.location}/{name}") from None
+                    self._download_file(name, path)
+                    break
+                except ObjectStoreError as error:
+                    if not self._answers_reads(PurePosixPath(name).parent):
+                        raise
+                    if is_last_attempt:
+                        raise UnreadableObjectError(str(error)) from None
             yield path
+
+    def _download_file(self, name: str, path: Path) -> None:
+        with open(path, "wb") as file, convert_errors("read", name):
+            try:
+                file.writelines(obstore.get(self._store, name).stream())
+            except FileNotFoundError:
+                raise MissingFileError(f"the backup lacks {self.location}/{name}") from None
+
+    def _answers_reads(self, directory: PurePosixPath) -> bool:
+        """A provider can throttle or deny the reads of a single prefix."""
+        name = str(directory / PROBE_NAME)
+        try:
+            with convert_errors("read", name), contextlib.suppress(FileNotFoundError):
+                obstore.get(self._store, name)
+        except ObjectStoreError:
+            return False
+        return True
 
     def lock(self) -> contextlib.AbstractContextManager[None]:
         return contextlib.nullcontext()

@@ -268,14 +268,21 @@ def _iterate_losses(
 
 
 def _describe_missing_ids(store: BackupStore, entry: RunEntry, earlier: RunEntry) -> str | None:
-    """Compare the records by the copies of the IDs of `earlier`, whose archives are unreadable."""
+    """Compare the records by the copies of the IDs of `earlier`, whose archives are unreadable.
+
+    An unreadable archive of `entry` allows no comparison, so it counts as a loss.
+    """
     run_id = entry.run.run_id
     for digest, earlier_digest, subject in _pair_record_digests(entry, earlier):
         with contextlib.suppress(CorruptDataError):
+            try:
+                saved_ids = read_saved_ids(store, run_id, digest)
+            except UnreadableFileError:
+                return f"a readable archive of the {subject}"
             earlier_ids = read_with_retry(
                 functools.partial(read_id_copy, store, run_id, earlier_digest)
             )
-            if lost_ids := earlier_ids - read_saved_ids(store, run_id, digest):
+            if lost_ids := earlier_ids - saved_ids:
                 return f"{len(lost_ids)} {subject}"
     return None
 

@@ -1,6 +1,7 @@
 """Uploading, downloading, verifying and deleting the objects of a stream."""
 
 import functools
+import hashlib
 import logging
 from collections.abc import AsyncIterator
 from contextlib import aclosing
@@ -9,7 +10,7 @@ from xxhash import xxh3_64
 
 from forkline.archives.archive_transfer import ArchiveTransfer
 from forkline.archives.archive_verifier import ArchiveVerifier
-from forkline.archives.descriptions import read_description
+from forkline.archives.descriptions import read_description, read_file_description
 from forkline.archives.tier.backup_segments import index_segments
 from forkline.archives.tier.object_layout import ObjectLayout
 from forkline.archives.tier.object_store import MissingObjectError, ObjectStore
@@ -46,23 +47,39 @@ class ArchiveObjects:
         self.layout = layout
         self._verifier = verifier
         self._transfer = transfer
+        self.unverified_keys: dict[str, str] = {}  # by stream ID: uploads whose read has failed
 
     async def upload_archive(self, stream: Stream) -> StoredObject:
-        """Write this node's archive to a new key, read it back and verify it."""
+        """Write this node's archive to a new key, read it back and verify it.
+
+        If that read fails, the next call only repeats it. Otherwise each attempt would leave an
+        object in a bucket that accepts writes and refuses reads.
+        """
+        key = self.unverified_keys.pop(stream.stream_id, None) or await self._write_archive(stream)
+        try:
+            return await self.download_object(stream, key)
+        except CorruptDataError as error:
+            raise ObjectStoreError(f"the object store has damaged {key!r}: {error}") from None
+        except ObjectStoreError:
+            self.unverified_keys[stream.stream_id] = key
+            raise
+
+    async def _write_archive(self, stream: Stream) -> str:
         await self._verifier.verify_archive(stream)
         upload_id = self._replica.context.rng.randbytes(8)
         key = self.layout.format_archive_key(stream.stream_id, upload_id)
         chunk = await self._archives.read(stream.stream_id, 0, UPLOAD_CHUNK_BYTES)
         is_complete = len(chunk) < UPLOAD_CHUNK_BYTES
         await self._store.write_object(key, chunk if is_complete else self._iterate_chunks(stream))
-        try:
-            return await self.download_object(stream, key)
-        except CorruptDataError as error:
-            raise ObjectStoreError(f"the object store has damaged {key!r}: {error}") from None
+        return key
 
     async def find_object(self, stream: Stream) -> StoredObject | None:
-        """Like `download_object`, for any intact object in the stream's directory."""
-        directory = self.layout.format_stream_directory(stream.stream_id)
+        """Like `download_object`, for any intact object in the stream's directory.
+
+        Raises:
+            ObjectStoreError: an object is unreadable, and this node has no archive to replace it.
+        """
+        directory, read_error = self.layout.format_stream_directory(stream.stream_id), None
         for key in await self._store.list_keys(directory):
             if not key.endswith(".archive"):
                 continue
@@ -70,7 +87,17 @@ class ArchiveObjects:
                 return await self.download_object(stream, key)
             except CorruptDataError as error:
                 logger.debug("the object %s is no archive of %s: %s", key, stream.stream_id, error)
+            except ObjectStoreError as error:
+                read_error = error
+        if read_error and not self._archives.has_intact_archive(stream.stream_id):
+            raise read_error
         return None
+
+    async def has_local_result(self, run: Run) -> bool:
+        """Return whether the description in this node's archive has the sealed reply of `run`."""
+        path = self._archives.get_path(run.primary_stream.stream_id)
+        saved = await read_file_description(self._archives.disk, path)
+        return saved is not None and hashlib.sha256(saved.result).digest() == run.hash_result()
 
     async def download_object(self, stream: Stream, key: str) -> StoredObject:
         """Verify an object as an archive of `stream`, and install it if this node has none.

@@ -77,7 +77,7 @@ class ObjectOwnership:
     ) -> None:
         # While another cluster has taken over from this node's: the sequence of its last claim.
         self.displaced_sequence: int | None = None
-        self.was_excluded = False  # whether any read has found this node outside the owner
+        self.was_excluded = False  # whether any read has failed to find this node in the owner
         self._context = context
         self._registry = context.registry
         self._store = store
@@ -126,9 +126,12 @@ class ObjectOwnership:
             claims = [state.published, state.stored]
             await self._publish_claim(claims, 1, state.revision, absent_epochs)
 
-    async def take_ownership(self, silent_names: list[str]) -> None:
-        is_owner = await self.read_own_claim() is not None
-        published, (stored, revision) = await self._read_published(), await self._read_stored()
+    async def take_ownership(self, silent_names: list[str], *, is_unreadable: bool) -> None:
+        """With `is_unreadable`, the bucket's claim is overwritten like that of another cluster."""
+        is_owner = not is_unreadable and await self.read_own_claim() is not None
+        unknown_claim = Claim(0, self._published.sequence if self._published else 0, [])
+        published = unknown_claim if is_unreadable else await self._read_published()
+        stored, revision = await self._read_stored()
         absent_epochs = {name: self._context.directory.nodes[name].epoch for name in silent_names}
         if is_owner:
             absent_epochs = stored.absent_epochs if stored else {}

@@ -1,5 +1,6 @@
 """Keeping a run's objects in line with its metadata: uploads, repairs and deletions."""
 
+import itertools
 import logging
 from collections.abc import Callable
 
@@ -109,6 +110,7 @@ class ObjectReconciler:
                 elif stream.stored_object and stream.stored_object.key in suspect_keys:
                     await self._verify_suspect(run, stream, stream.stored_object)
                 self.absent_ids.discard(stream.stream_id)
+                self._objects.unverified_keys.pop(stream.stream_id, None)
             except ForklineError as error:
                 errors.append(error)
                 if stream.stored_object:
@@ -137,10 +139,13 @@ class ObjectReconciler:
         try:
             await self._objects.download_object(stream, foreign.key)
         except (CorruptDataError, ObjectStoreError):
-            served = self._context.directory.reassign_stream(run, stream)
-            names = tuple(dict.fromkeys((*served.replicas, *stream.replicas)))
-            if not await self._objects.copy_from_peer(replace(stream, replicas=names)):
+            if not await self._copy_from_caches(run, stream):
                 raise
+
+    async def _copy_from_caches(self, run: Run, stream: Stream) -> bool:
+        served = self._context.directory.reassign_stream(run, stream)
+        names = tuple(dict.fromkeys((*served.replicas, *stream.replicas)))
+        return await self._objects.copy_from_peer(replace(stream, replicas=names))
 
     def _needs_object(self, stream: Stream) -> bool:
         """Return whether this replica must upload the stream's archive, or find its earlier upload.
@@ -175,7 +180,7 @@ class ObjectReconciler:
         Concurrent uploads are safe, but each leaves an object until the run is deleted.
         """
         names = rank_replicas(self._context, stream)
-        earlier_names = names[: names.index(self._replica.name)]
+        earlier_names = itertools.takewhile(lambda name: name != self._replica.name, names)
         requests = dict.fromkeys(earlier_names, CheckUploader(stream.stream_id))
         replies = await call_replicas(
             self._context.transport, requests, bool, CHECK_TIMEOUT_SECONDS
@@ -184,8 +189,15 @@ class ObjectReconciler:
             raise UnavailableError(f"another replica is uploading {stream.stream_id!r}")
 
     async def _verify_suspect(self, run: Run, stream: Stream, stored: StoredObject) -> None:
+        if stream.stream_id in self._objects.unverified_keys:  # a replacement awaits its read
+            await self._commit_object(run, stream, await self._objects.upload_archive(stream))
+            return
         try:
             await self._objects.verify_object(stored)
+        except ObjectStoreError as error:
+            if self._objects.layout.is_foreign(stored):  # `copy_foreign_objects` replaces it
+                raise
+            await self._replace_unreadable(run, stream, stored, error)
         except CorruptDataError as error:
             await self._monitor.probe_marker()  # without its bucket, every object is missing
             if self._objects.layout.is_foreign(stored):  # no search would find it again
@@ -193,6 +205,30 @@ class ObjectReconciler:
             await self._commit_object(run, stream, None)
             logger.error("the uploaded archive of %s is damaged: %s", stream.stream_id, error)
             self.damaged_object_count += 1
+
+    async def _replace_unreadable(
+        self, run: Run, stream: Stream, stored: StoredObject, error: ObjectStoreError
+    ) -> None:
+        """Commit a new upload of a cached archive in place of `stored`, whose read has failed.
+
+        That object may be intact, so it stays in the bucket, and `stream` names it until then.
+        """
+        is_cached = self._replica.archives.has_intact_archive(stream.stream_id)
+        if not (is_cached or await self._copy_from_caches(run, stream)):
+            raise ObjectStoreError(
+                f"{error}. It is an archive of run {run.run_id!r}, and no reachable node has it "
+                "cached; if only that object stays unreadable, put an earlier version of it back"
+            )
+        await self._require_turn(stream)
+        await self._producer.add_description(run, stream)
+        has_only_result = run.result_digest and stream == run.primary_stream
+        if has_only_result and not await self._objects.has_local_result(run):
+            raise ObjectStoreError(f"{error}. It has the sealed result of run {run.run_id!r}")
+        if not await self._monitor.is_unreadable(stored.key):
+            raise error
+        await self._commit_object(run, stream, await self._objects.upload_archive(stream))
+        logger.error("the uploaded archive of %s was unreadable: %s", stream.stream_id, error)
+        self.damaged_object_count += 1
 
     async def _commit_object(self, run: Run, stream: Stream, stored: StoredObject | None) -> None:
         """Replace `stream.stored_object`, unless anything but the stream's nodes has changed."""
@@ -219,7 +255,9 @@ class ObjectReconciler:
         tombstone = await self._runs.confirm_run(tombstone)
         await self._monitor.require_unshared_objects()
         await self._objects.delete_objects(tombstone)
-        self.absent_ids.difference_update(stream.stream_id for stream in tombstone.streams)
+        for stream in tombstone.streams:
+            self.absent_ids.discard(stream.stream_id)
+            self._objects.unverified_keys.pop(stream.stream_id, None)
         streams = tuple(replace(stream, stored_object=None) for stream in tombstone.streams)
         if streams != tombstone.streams and not await self._context.registry.replace_run(
             replace(tombstone, streams=streams), tombstone

@@ -25,6 +25,10 @@ STORE_ID_KEY = "forkline/object_store_id"
 PROBE_INTERVAL_SECONDS = 2.0
 PROBE_TIMEOUT_SECONDS = 10.0
 PEER_CHECK_SECONDS = 0.1
+UNREADABLE_CLAIM_ADVICE = (
+    "if only that object stays unreadable, run `forkline cluster promote`, unless another cluster "
+    "with this ID uses the same prefix or will be started again"
+)
 
 logger = logging.getLogger(__name__)
 
@@ -87,7 +91,8 @@ class ObjectStoreMonitor:
                 "--object-store-url and endpoint, and promote the cluster again"
             )
         await self._commit_marker(store_id, marker)
-        await self._ownership.take_ownership(comparison.silent_names)
+        is_unreadable = await self.is_unreadable(self._layout.claim_key)
+        await self._ownership.take_ownership(comparison.silent_names, is_unreadable=is_unreadable)
         self._has_common_url = True
         await self.probe_marker()
 
@@ -129,6 +134,23 @@ class ObjectStoreMonitor:
             if not (await self._read_marker()).store_id:
                 raise UnavailableError("the cluster has written no marker to its object store yet")
 
+    async def is_unreadable(self, key: str) -> bool:
+        """Return whether two reads of an object fail, although the marker is read after each.
+
+        MinIO answers 503 for an object with a changed bit, as it does in an outage.
+
+        Raises:
+            UnavailableError: the marker cannot be read either.
+        """
+        for _ in range(2):
+            with suppress(ObjectStoreError):
+                with suppress(MissingObjectError):
+                    async for _chunk in self._store.read_object(key):
+                        pass
+                return False
+            await self.require_marker()
+        return True
+
     async def require_ownership(self) -> None:
         """Raise `UnavailableError` unless this node may delete objects now.
 
@@ -169,7 +191,14 @@ class ObjectStoreMonitor:
         Also return whether it may delete objects. That needs no renewal, and the marker only if
         the node has peers whose location could differ.
         """
-        claim = await self._ownership.read_own_claim()
+        try:
+            claim = await self._ownership.read_own_claim()
+        except ObjectStoreError as error:  # the claim may name another owner
+            if not marker.store_id:
+                raise
+            await self._require_object(marker)
+            self._ownership.was_excluded = True
+            return f"{error}; {UNREADABLE_CLAIM_ADVICE}", False
         with suppress(ObjectStoreError):  # the next probe repeats it
             if claim is not None:
                 await self._holds.release_displaced_hold()
