@@ -154,3 +154,28 @@ def test_restart_keeps_the_request_for_a_pass_of_the_metadata():
         assert not machine.get_status().is_scrubbing
 
     simulate(steps, 1, replication_factor=1, archive_cache_bytes=0)
+
+
+@pytest.mark.parametrize("refused_operations", [OPERATIONS, ["list"]])
+@pytest.mark.parametrize("change", ["drain", "new disk"])
+def test_request_for_a_pass_of_the_metadata_outlasts_the_first_node(change, refused_operations):
+    async def steps(cluster):
+        machine, bucket = cluster.machines[0], cluster.bucket
+        await create_sealed_run(machine)
+        await asyncio.sleep(10)
+        old_keys = await bucket.list_keys(LAYOUT.segment_directory)
+        bucket.refused_operations = set(refused_operations)
+        await start_scrub(machine)
+        await asyncio.sleep(5)
+        if change == "drain":
+            await set_draining(machine, machine.node_name, True)
+        else:
+            wipe_disk(cluster, machine)
+        await asyncio.sleep(3)
+        bucket.refused_operations = set()
+        await asyncio.sleep(60)
+        assert set(old_keys).isdisjoint(await bucket.list_keys(LAYOUT.segment_directory))
+        assert RUN_ID in bucket.read_backup()
+        assert not any(machine.get_status().is_scrubbing for machine in cluster.machines)
+
+    simulate(steps, 4, archive_cache_bytes=0)

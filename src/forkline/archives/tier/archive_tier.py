@@ -72,13 +72,15 @@ class ArchiveTier:
         self._reconciler = ObjectReconciler(
             replica, runs, producer, objects, monitor, self._follow_attempt
         )
-        self.scrubber = ObjectScrubber(replica.context, witness, objects, monitor, self._reconciler)
         self._inventory = ObjectInventory(
             replica.context, witness, store, layout, monitor, self._reconciler
         )
         self.pins = SavedPins(runs, store, layout.segment_directory, monitor)
         self._backup = metadata_backup.MetadataBackup(
             replica.context, witness, runs, store, layout, monitor, self.pins
+        )
+        self.scrubber = ObjectScrubber(
+            replica.context, witness, objects, monitor, self._reconciler, self._backup
         )
         self._copier = ForeignObjectCopier(
             replica, witness, monitor, self._reconciler, holds, objects

@@ -109,8 +109,11 @@ class MetadataBackup:
     @property
     def is_pass_due(self) -> bool:
         """False during a pass, which cannot end while a run's value stays unconfirmed."""
-        is_idle = self._position.last_run_id is None
-        return self._is_pass_requested and is_idle and self._get_rank() == 0
+        return self.has_pass_request and self._position.last_run_id is None
+
+    @property
+    def has_pass_request(self) -> bool:
+        return self._is_pass_requested and self._get_rank() == 0
 
     async def request_pass(self) -> None:
         await self._store_pass_request(self._get_rank() == 0)

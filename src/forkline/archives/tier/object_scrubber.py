@@ -3,6 +3,7 @@
 import asyncio
 import hashlib
 from contextlib import suppress
+from typing import Protocol
 
 import msgspec
 
@@ -32,12 +33,22 @@ class CheckObjectScrub(PeerRequest, frozen=True):
     placement: bytes
 
 
+class MetadataPass(Protocol):
+    """The part of a scrub that `MetadataBackup` performs, on the first member by name."""
+
+    @property
+    def has_pass_request(self) -> bool: ...
+
+    async def request_pass(self) -> None: ...
+
+
 class ObjectScrubber:
     """Verifies every uploaded archive in the background.
 
     Each stream's first replica by rank reads its object. The ranks depend on the *placement*: the
     members, their disks and the home groups. So a node awaits the passes of all members under one
-    placement, and a change before then makes all begin again.
+    placement, and a change before then makes all begin again. That includes the request for a
+    pass of the metadata, which only one node's disk has until that pass begins.
 
     That can take days, so it is no part of the reconciler's sweeps, which a drain waits for.
     """
@@ -49,12 +60,14 @@ class ObjectScrubber:
         objects: ArchiveObjects,
         monitor: ObjectStoreMonitor,
         reconciler: ObjectReconciler,
+        backup: MetadataPass,
     ) -> None:
         self._context = context
         self._witness = witness
         self._objects = objects
         self._monitor = monitor
         self._reconciler = reconciler
+        self._backup = backup
         self._read_slots = asyncio.Semaphore(MAX_CONCURRENT_READS)
         # The header has these too, unless the disk is full.
         header = witness.copies.header
@@ -78,9 +91,13 @@ class ObjectScrubber:
     async def check_scrub(self, request: CheckObjectScrub) -> bool:
         if self.is_scrubbing or self._witness.copies.header.is_scrub_requested:
             return False
-        if self._placement != request.placement == self._compute_placement():
+        if request.placement != self._compute_placement():
+            return False  # after a drain, this node no longer answers for the metadata's pass
+        if self._placement != request.placement:
+            await self._backup.request_pass()
             await self.begin_scrub(ScrubObjects())
-        return self._placement == request.placement
+            return False
+        return not self._backup.has_pass_request
 
     async def scrub_objects(self) -> None:
         """Begin or resume a pass if one is due, or else ask the peers for theirs."""
@@ -89,7 +106,9 @@ class ObjectScrubber:
         while self.is_scrubbing:
             if not self._witness.has_metadata_copy:  # its list of runs would be incomplete
                 return
-            if self._cursor is None or self._has_lost_coverage():
+            if has_lost_coverage := self._has_lost_coverage():
+                await self._backup.request_pass()
+            if self._cursor is None or has_lost_coverage:
                 self._is_requested, self._cursor, self._awaits_peers = False, "", True
                 self._placement, self._finished_names = self._compute_placement(), set()
                 await self._store_state()
