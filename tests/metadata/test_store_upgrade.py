@@ -16,7 +16,7 @@ from forkline.node.local_metadata import run_metadata
 from forkline.rpc.node_context import _join_cluster
 from forkline.rpc.transport import REPLICA_ROLE
 from forkline.settings import NodeSettings
-from forkline.storage.identity import IDENTITY_PATH, Identity
+from forkline.storage.identity import IDENTITY_PATH, SUPERSEDED_MARKER_PATH, Identity
 from tests.storage.test_sorted_table import fail_queries
 
 CLUSTER_ID = b"\x01" * 16
@@ -91,6 +91,25 @@ def test_removed_node_leaves_the_earlier_cluster_running(run_steps, tmp_path):
         with pytest.raises(UnavailableError, match="'b' last ran an earlier release"):
             await join_cluster(earlier.store, tmp_path, Identity(5, CLUSTER_ID.hex(), "a"))
         assert await earlier.commit({}, {"key": b""})
+
+    run_steps(steps)
+
+
+@pytest.mark.parametrize(
+    ("stored_id", "is_marked", "is_upgraded"),
+    [("other", False, False), ("own", True, False), ("own", False, True), ("", False, True)],
+)
+def test_only_the_current_directory_of_a_member_upgrades_the_store(
+    run_steps, tmp_path, stored_id, is_marked, is_upgraded
+):
+    async def steps(earlier):
+        member = Node(name="a", url="", protocol_version=5, directory_id=stored_id)
+        assert await earlier.commit_node(member, 0, {}, {})
+        if is_marked:
+            (tmp_path / SUPERSEDED_MARKER_PATH).touch()
+        with suppress(UnavailableError):
+            await join_cluster(earlier.store, tmp_path, Identity(5, CLUSTER_ID.hex(), "a", "own"))
+        assert await earlier.has_generation_changed() == is_upgraded
 
     run_steps(steps)
 

@@ -34,7 +34,7 @@ async def upgrade_store(registry: Registry) -> None:
 
 
 async def describe_earlier_peer(registry: Registry, name: str, protocol_version: int) -> str | None:
-    """Return why the node `name`, removed or on an empty directory, must not call `upgrade_store`.
+    """Return why the node `name`, if it is not on a member's directory, must not upgrade.
 
     It may have been added to a running cluster with the wrong release, and the upgrade would stop
     that cluster irreversibly.
@@ -44,7 +44,7 @@ async def describe_earlier_peer(registry: Registry, name: str, protocol_version:
         if is_peer and node.protocol_version < protocol_version:
             return (
                 f"node {node.name!r} last ran an earlier release, and a removed node or one on an "
-                "empty data directory does not upgrade the cluster; upgrade a member that has "
-                "data, or start this node with the earlier release first"
+                "empty or replaced data directory does not upgrade the cluster; upgrade a member "
+                "that has data, or start this node with the earlier release first"
             )
     return None

@@ -32,6 +32,7 @@ from forkline.storage.disk import LocalDisk
 from forkline.storage.identity import (
     IDENTITY_PATH,
     READABLE_VERSIONS,
+    SUPERSEDED_MARKER_PATH,
     read_cluster_id,
     read_identity,
 )
@@ -171,12 +172,15 @@ async def _join_cluster(
 
 async def _upgrade_own_store(settings: NodeSettings, registry: Registry) -> None:
     """Upgrade the store, unless the replica is about to refuse its data directory."""
-    identity = read_identity(LocalDisk(settings.data_directory))
+    identity = read_identity(disk := LocalDisk(settings.data_directory))
     name = settings.name
     if identity and (identity.node != name or identity.format_version not in READABLE_VERSIONS):
         return
     node, _ = await registry.read_node(name)
-    is_joining = identity is None or (node is not None and node.membership == "removed")
+    is_joining = identity is None or SUPERSEDED_MARKER_PATH in disk.list_files(".")
+    if identity and node:  # `directory_id` is empty if the store does not know the directory
+        is_replaced = node.directory_id not in ("", identity.directory_id)
+        is_joining |= is_replaced or node.membership == "removed"
     if is_joining and (problem := await describe_earlier_peer(registry, name, WIRE_VERSION)):
         _warn_once("the start is waiting: %s", problem)
         raise UnavailableError(problem)

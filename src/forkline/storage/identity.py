@@ -14,6 +14,7 @@ FORMAT_VERSION = 6
 READABLE_VERSIONS = (1, 2, 3, 4, 5, 6)
 IDENTITY_PATH = "identity.json"
 MAX_IDENTITY_SIZE = 4096
+SUPERSEDED_MARKER_PATH = "superseded.marker"  # empty; another process has taken the node's name
 
 logger = logging.getLogger(__name__)
 
