@@ -136,7 +136,7 @@ def test_lookups_of_dead_hosts_block_no_other_peer(name_server):
 def test_last_answer_is_used_while_a_lookup_is_slow(name_server, call_host, caller):
     run_scenario(call_host(caller))
     name_server.is_answering.clear()
-    run_scenario(call_host(caller))
+    run_scenario(asyncio.wait_for(call_host(caller), 2))
 
 
 @pytest.mark.parametrize("has_host_moved", [False, True])
@@ -194,7 +194,7 @@ def test_first_lookup_may_outlast_the_connect_timeouts(name_server, call_host, m
 def test_silent_first_address_does_not_hide_the_second(name_server, call_host, monkeypatch, caller):
     async def scenario():
         drop_packets(monkeypatch, SILENT_ADDRESS)
-        await call_host(caller)
+        await asyncio.wait_for(call_host(caller), 2)
 
     name_server.addresses = [SILENT_ADDRESS, "127.0.0.1"]
     run_scenario(scenario())

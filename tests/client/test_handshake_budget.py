@@ -146,7 +146,8 @@ def test_hung_handshakes_are_passed_without_a_refill(monkeypatch, url_count, hun
         ]
         urls = [f"https://localhost:{server.port}" for server in servers]
         ca_file = stack.enter_context(AUTHORITY.cert_pem.tempfile())
-        with forkline.Client(urls, ca_file=ca_file) as client:
+        timeout_seconds = max(3, hung_count)
+        with forkline.Client(urls, ca_file=ca_file, timeout_seconds=timeout_seconds) as client:
             assert client.submit("r1", make_record(0)) == compute_record_id(make_record(0))
     assert len(hung_addresses) == hung_count
     assert max(open_counts[: hung_count + 1]) == 2

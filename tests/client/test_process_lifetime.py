@@ -150,7 +150,7 @@ async def send_large_commit(url, timeout_seconds):
 
 def test_large_commit_to_a_paused_node_ends_at_its_deadline(paused_url):
     with pytest.raises(UnavailableError):
-        asyncio.run(send_large_commit(paused_url, 2))
+        asyncio.run(asyncio.wait_for(send_large_commit(paused_url, 0.5), 3))
 
 
 @pytest.mark.parametrize("keeps_answering", [True, False])
