@@ -22,7 +22,6 @@ from forkline.metadata.registry import LAYOUT_KEY, RUNS_PREFIX, Registry
 from forkline.metadata.store import Entry
 from forkline.metadata.unavailable_store import UnavailableStore
 from forkline.reduce.client import ReducerClient
-from forkline.replication.recovery.startup import SUPERSEDED_MARKER_PATH
 from forkline.replication.replica_messages import GetStatus
 from forkline.rpc.liveness import Ping
 from forkline.rpc.node_context import NodeContext, format_peer_namespace
@@ -36,6 +35,7 @@ from forkline.service.cluster_service import ClusterService
 from forkline.service.run_service import RunService
 from forkline.settings import MIB, NodeSettings
 from forkline.storage.disk_monitor import DiskMonitor
+from forkline.storage.identity import SUPERSEDED_MARKER_PATH
 from forkline.storage.log import Log
 from forkline.utils.concurrency import retry_until_available
 from tests.simulator.checker import Checker

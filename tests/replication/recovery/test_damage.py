@@ -10,9 +10,9 @@ from unittest import mock
 import pytest
 
 from forkline.replication.disks.local_checkpoint import LocalCheckpoint
-from forkline.replication.recovery.startup import SUPERSEDED_MARKER_PATH
 from forkline.schema import RunConfig
 from forkline.service import losses
+from forkline.storage.identity import SUPERSEDED_MARKER_PATH
 from forkline.storage.log import LOG_DIRECTORY
 from tests.simulator import progress
 from tests.simulator.checker import require

@@ -42,6 +42,7 @@ from forkline.storage.disk import Disk
 from forkline.storage.identity import (
     IDENTITY_PATH,
     MAX_IDENTITY_SIZE,
+    SUPERSEDED_MARKER_PATH,
     claim_directory,
     repair_identity,
 )
@@ -50,7 +51,6 @@ from forkline.storage.positions import find_lost_entries
 from forkline.storage.segment import TableEntry
 from forkline.utils.concurrency import retry_until_available
 
-SUPERSEDED_MARKER_PATH = "superseded.marker"  # empty
 REMOVAL_POLL_SECONDS = 1.0
 MAX_CLAIM_COUNT = 8  # of `Node.claim_ids`
 REMOVAL_MESSAGE = "the node was removed; stop it, or restart it to rejoin"
