@@ -5,7 +5,12 @@ import contextlib
 import pytest
 
 from forkline.backup import prune_backups, restore_backup, write_backup
-from forkline.backup.backup_files import format_archive_name, read_manifest
+from forkline.backup.backup_files import (
+    Manifest,
+    encode_manifest,
+    format_archive_name,
+    read_manifest,
+)
 from forkline.backup.bucket_store import BucketStore
 from forkline.cli.exit_codes import ExitCode, get_exit_code
 from forkline.errors import CorruptDataError, ObjectStoreError, RunSealedError, UnavailableError
@@ -91,6 +96,15 @@ def test_outage_or_unreadable_manifest_changes_no_manifest(open_client, bucket, 
     with pytest.raises(UnavailableError):
         prune_backups(bucket.url, 1)
     assert BucketStore(bucket.url).list_files() == expected_sizes
+
+
+def test_unreadable_manifest_hides_no_gap_in_a_later_one_of_0_5_0(open_client, bucket):
+    create_run(client := open_client(), "a")
+    write_backup(client, bucket.url)
+    bucket.store.put("manifest-000002.jsonl", encode_manifest(Manifest({}, {}, format_version=4)))
+    bucket.refused_read_prefixes = ("manifest-000001",)
+    with pytest.raises(UnavailableError, match="pass the path of a manifest"):
+        restore_backup(client, bucket.url)
 
 
 def test_outage_is_no_unreadable_file(bucket):

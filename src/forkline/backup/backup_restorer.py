@@ -30,6 +30,7 @@ from forkline.backup.backup_files import (
 from forkline.backup.backup_store import BackupStore, open_backup_store
 from forkline.backup.manifest_order import find_regressions
 from forkline.backup.run_tasks import BackupSummary, map_concurrently, record_failure
+from forkline.backup.store_errors import UnreadableObjectError
 from forkline.backup_schema import (
     EditVersions,
     RestoreCompletion,
@@ -49,6 +50,7 @@ from forkline.errors import (
     RunDeletedError,
     RunExistsError,
     RunNotFoundError,
+    UnavailableError,
 )
 from forkline.records.encoding import deduplicate_records, split_records
 from forkline.records.formats import archive
@@ -83,7 +85,14 @@ def restore_backup(
     compared_names = earlier_names
     if format_version >= 5 and get_manifest_number(name) - 1 not in map(get_manifest_number, names):
         compared_names = []  # pruning has left those for records that this one is known to lack
-    regressions = find_regressions(store, entries, compared_names)
+    read_errors: list[CorruptDataError] = []
+    regressions = find_regressions(store, entries, compared_names, read_errors=read_errors)
+    for error in read_errors if format_version < 5 else ():
+        if isinstance(error, UnreadableObjectError):
+            raise UnavailableError(
+                f"{error}, so {manifest_path} cannot be compared with it; repeat the restore, or "
+                "pass the path of a manifest"
+            )
     gaps = {run_id: regression.reason for run_id, regression in regressions.items()} | failures
     if run_ids:
         gaps, failures = {run_id: gaps[run_id] for run_id in run_ids if run_id in gaps}, {}

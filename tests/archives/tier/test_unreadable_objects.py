@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from forkline.archives.tier.archive_objects import ArchiveObjects
-from forkline.errors import ObjectStoreError
+from forkline.errors import ObjectStoreError, StorageFullError
 from tests.simulator.client import read_export
 from tests.simulator.object_store import LAYOUT
 from tests.simulator.rolling_replacement import wipe_disk
@@ -67,15 +67,20 @@ def test_unreadable_object_is_replaced_from_the_last_cached_copy(holder_index):
     simulate(steps, archive_cache_bytes=2**30)
 
 
-@pytest.mark.parametrize("lacks", ["archive", "result"])
+@pytest.mark.parametrize("lacks", ["archive", "disk space", "result"])
 def test_unreadable_object_without_a_substitute_stays_and_names_its_run(monkeypatch, lacks):
     async def deny_result(self, run):
         return False
+
+    async def refuse_copy(self, stream):
+        raise StorageFullError("the disk is full")
 
     async def steps(cluster):
         await create_sealed_run(cluster.machines[0])
         refused_keys = {key := get_stored_key(cluster)}
         refuse_reads(cluster.bucket, refused_keys.__contains__)
+        if lacks == "disk space":
+            monkeypatch.setattr(ArchiveObjects, "copy_from_peer", refuse_copy)
         await scrub_cluster(cluster)
         assert get_stored_key(cluster) == key
         assert f"run {RUN_ID!r}" in list_errors(cluster)[0]
@@ -84,7 +89,7 @@ def test_unreadable_object_without_a_substitute_stays_and_names_its_run(monkeypa
         assert (cluster.bucket.list_archive_keys(), list_errors(cluster)) == ([key], [])
 
     monkeypatch.setattr(ArchiveObjects, "has_local_result", deny_result)
-    simulate(steps, archive_cache_bytes=0 if lacks == "archive" else 2**30)
+    simulate(steps, archive_cache_bytes=2**30 if lacks == "result" else 0)
 
 
 def test_refusal_of_all_archives_costs_one_upload_and_forgets_no_object():

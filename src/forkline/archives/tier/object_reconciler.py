@@ -3,6 +3,7 @@
 import itertools
 import logging
 from collections.abc import Callable
+from contextlib import suppress
 
 from msgspec.structs import replace
 
@@ -214,10 +215,12 @@ class ObjectReconciler:
         That object may be intact, so it stays in the bucket, and `stream` names it until then.
         """
         is_cached = self._replica.archives.has_intact_archive(stream.stream_id)
-        if not (is_cached or await self._copy_from_caches(run, stream)):
+        with suppress(ForklineError):  # the status shows only an `ObjectStoreError`
+            is_cached = is_cached or await self._copy_from_caches(run, stream)
+        if not is_cached:
             raise ObjectStoreError(
-                f"{error}. It is an archive of run {run.run_id!r}, and no reachable node has it "
-                "cached; if only that object stays unreadable, put an earlier version of it back"
+                f"{error}. It is an archive of run {run.run_id!r}, and no cached copy could be "
+                "fetched; if only that object stays unreadable, put an earlier version of it back"
             )
         await self._require_turn(stream)
         await self._producer.add_description(run, stream)
