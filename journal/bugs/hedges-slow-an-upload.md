@@ -17,3 +17,5 @@
   with a reset of the loser, left the slow node's case at up to 12 s and those uplinks unfixed. A slow node is an ordinary fault that the client must hide,
   whereas a user with a slow uplink can raise `timeout_seconds`.
 - **Test.** The expected failure in `tests/known_issues/test_hedged_uploads.py`.
+- **Why no rule sends only one copy.** Until a second connection carries the body, a slow uplink and a slow link of one node give the client the same acknowledgements. The first must get no copy, and the second
+  needs one. A probe of another node is too small to measure its bandwidth. So a fix can only limit what a trial copy takes, as the second attempt did without success.
