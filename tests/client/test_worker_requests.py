@@ -118,20 +118,25 @@ def test_no_state_that_a_seal_can_take_has_a_part_of_a_worker(
             assert state.items() <= totals.items()
 
 
-@pytest.mark.parametrize("source", ["partial", "file", "array", "user_list", "keys"])
-def test_finite_source_is_grouped_before_its_first_request(monkeypatch, tmp_path, source):
+@pytest.mark.parametrize("worker_ids", ["abcdefgh" * 3, "aaabbb", ""])
+@pytest.mark.parametrize("source", ["partial", "file", "array", "flat", "user_list", "keys"])
+def test_finite_source_is_grouped_before_its_first_request(
+    monkeypatch, tmp_path, source, worker_ids
+):
     monkeypatch.setattr(batches, "MAX_BATCH_BYTES", 1)
-    inputs = build_inputs("abcdefgh" * 3)
+    inputs = build_inputs(worker_ids)
     (path := tmp_path / "records.jsonl").write_bytes(b"\n".join(map(batches.encode_json, inputs)))
     records = {
         "partial": lambda: Partial.from_records(inputs),
         "file": lambda: read_records(path),
         "array": lambda: np.array(inputs),
+        "flat": lambda: np.array(inputs).flat,  # an array that can be iterated only once
         "user_list": lambda: UserList(inputs),
         "keys": lambda: dict.fromkeys(Record.from_dict(x).to_stored() for x in inputs).keys(),
     }[source]()
     assert len((run := FakeRun()).submit_many(records)) == len(inputs)
-    assert {count for state in run.states for count in state.values()} == {3}
+    assert {count for state in run.states for count in state.values()} <= {3}
+    assert run.states[-1] == Counter(worker_ids)
 
 
 @pytest.mark.parametrize(

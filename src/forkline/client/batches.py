@@ -132,11 +132,10 @@ def encode_batches(records: Iterable[RecordLike]) -> Iterator[RequestBatch]:
         )
     if not _is_iterable(records):
         raise InvalidRecordError(f"records must be an iterable of records, got {records!r:.100}")
-    is_container = isinstance(records, _CONTAINER_TYPES) or hasattr(records, "__array__")
-    # A `Partial` or a file waits for no worker, so its records are grouped before any is sent.
-    is_interleaved = getattr(records, "is_finite", False) is True or (
-        is_container and _has_interleaved_workers(records)
-    )
+    # A `Partial`, a file or an array waits for no worker, so it is grouped, in a single iteration.
+    is_finite = getattr(records, "is_finite", False) is True or hasattr(records, "__array__")
+    is_container = isinstance(records, _CONTAINER_TYPES)
+    is_interleaved = is_finite or (is_container and _has_interleaved_workers(records))
     return _pack_call(_encode_records(records), is_interleaved)
 
 
@@ -244,7 +243,8 @@ def _pack_grouped(
         other_ids = [worker_id for worker_id in spool.rows_by_worker if worker_id not in sent_ids]
         yield from _BatchPacker(is_reordered=True).pack_all(_read_workers(spool, reported_ids))
         batches = packer.pack_all(_read_workers(spool, other_ids))
-        yield replace(next(batches), is_barrier=bool(reported_ids))
+        if first_batch := next(batches, None):
+            yield replace(first_batch, is_barrier=bool(reported_ids))
         yield from batches
 
 

@@ -130,3 +130,11 @@ def test_upload_may_take_longer_than_the_idle_timeout(tmp_path, monkeypatch, is_
                 asyncio.run(RemoteObjectStore("s3://bucket").write_object("a", path.read_bytes()))
         finally:
             server.shutdown()
+
+
+def test_marker_of_a_directory_is_not_listed(bucket, monkeypatch):
+    async def list_entries(store, directory, chunk_size):
+        yield [{"path": directory}, {"path": f"{directory}/key"}]
+
+    monkeypatch.setattr("obstore.list", list_entries)
+    assert asyncio.run(RemoteObjectStore(bucket.url).list_keys("holds")) == ["holds/key"]

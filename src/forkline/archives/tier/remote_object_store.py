@@ -47,7 +47,8 @@ class RemoteObjectStore:
     async def iterate_keys(self, directory: str) -> AsyncGenerator[list[str], None]:
         with convert_errors("list", directory):
             async for entries in obstore.list(self._store, directory, chunk_size=LIST_PAGE_SIZE):
-                yield [entry["path"] for entry in entries]
+                # obstore lists the marker "DIRECTORY/" of a console's folder without its slash.
+                yield [entry["path"] for entry in entries if entry["path"] != directory]
 
     async def delete_object(self, key: str) -> None:
         with convert_errors("delete", key), suppress(FileNotFoundError):
