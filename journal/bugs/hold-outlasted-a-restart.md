@@ -11,3 +11,5 @@
 **Cost.** One listing for each start.
 
 **Test.** `test_restarted_node_releases_only_its_own_unneeded_hold` in `tests/archives/tier/test_object_holds.py`.
+
+**A regression,** which an independent tester (a model) found: obstore lists a folder object `holds/` as `holds`, and that key crashed the replica. A listing now omits it.

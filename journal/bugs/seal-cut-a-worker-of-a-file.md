@@ -16,3 +16,5 @@ that were undone. Reading every iterator to its end is exact, but a generator th
 0.5.0 documents. A lookahead of a few seconds would pass the expected failure's short input, and miss the slow iterators into which a seal is likely to fall.
 
 **Test.** `test_finite_source_is_grouped_before_its_first_request` in `tests/client/test_worker_requests.py`.
+
+**A regression,** which an independent tester (a model) found: the first version raised `RuntimeError` for an empty source, and iterated arrays twice, so `array.flat` stored nothing without an error. These sources are now read once.

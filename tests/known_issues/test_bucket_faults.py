@@ -14,7 +14,6 @@ from tests.simulator.steps import (
 )
 from tests.simulator.unchecked_steps import (
     create_sealed_run,
-    delete_run,
     get_outcome,
     get_stored_run,
     simulate,
@@ -36,24 +35,6 @@ def test_evicted_run_is_exported_from_disks_without_a_free_byte(has_trigger):
         assert_correct(outcome == "ok", outcome)
 
     simulate(steps, archive_cache_bytes=0 if has_trigger else None)
-
-
-@xfail_with_trigger("only a new marker shows a restarted node that the prefix is not a copy's")
-def test_deletion_frees_a_full_bucket_after_a_restart(has_trigger):
-    async def steps(cluster):
-        machine = cluster.machines[0]
-        await create_sealed_run(machine)
-        cluster.bucket.refused_operations = {"write"}
-        if has_trigger:
-            for stopped in cluster.machines:
-                stopped.kill_node()
-            await start_machines(cluster.machines)
-        cluster.checker.runs[RUN_ID].stored_states.add("deleted")  # permits the objects' deletion
-        await delete_run(machine)
-        await asyncio.sleep(10)
-        assert_correct(not cluster.bucket.list_archive_keys(), "the run's object remains")
-
-    simulate(steps, archive_cache_bytes=0)
 
 
 @xfail_with_trigger("nothing tells a reboot of all nodes from copies of their block devices")

@@ -4,10 +4,12 @@ import asyncio
 
 import pytest
 
+from forkline.archives.tier.object_ownership import Claim
+from forkline.metadata.model import encode_value
 from tests.simulator import progress
 from tests.simulator.client import read_export
 from tests.simulator.cluster import RESERVED_DISK_BYTES
-from tests.simulator.object_store import OPERATIONS
+from tests.simulator.object_store import LAYOUT, OPERATIONS
 from tests.simulator.rolling_replacement import wait_until_ready, wipe_disk
 from tests.simulator.steps import (
     RUN_ID,
@@ -134,3 +136,25 @@ def test_sealed_run_is_exported_from_full_disks_beside_a_bucket():
         )
 
     simulate(steps, archive_cache_bytes=2**30)
+
+
+@pytest.mark.parametrize("is_owner", [False, True])
+def test_nodes_that_restart_on_a_full_bucket_delete_only_under_their_own_claim(is_owner):
+    """The other claim is that of an original, whose prefix a promoted copy has by mistake."""
+
+    async def steps(cluster):
+        machine, bucket = cluster.machines[0], cluster.bucket
+        await create_sealed_run(machine)
+        bucket.refused_operations = {"write"}
+        for stopped in cluster.machines:
+            stopped.kill_node()
+        await asyncio.sleep(1)
+        if not is_owner:
+            bucket.objects[LAYOUT.claim_key] = encode_value(Claim(0, 1, []))
+        await start_machines(cluster.machines)
+        cluster.checker.runs[RUN_ID].stored_states.add("deleted")  # permits the objects' deletion
+        await delete_run(machine)
+        await asyncio.sleep(10)
+        assert bool(bucket.list_archive_keys()) != is_owner
+
+    simulate(steps, archive_cache_bytes=0)

@@ -31,18 +31,14 @@ def get_store_url(context: NodeContext) -> str:
     return (context.settings.object_store_url or "").rstrip("/")
 
 
-async def list_peer_names(context: NodeContext) -> list[str]:
-    nodes = await context.directory.refresh()
-    return sorted(nodes.keys() - {context.settings.name, *context.directory.list_removed_names()})
-
-
 async def compare_locations(context: NodeContext, new_key: str | None = None) -> LocationComparison:
     """Compare the nodes' URLs. `new_key`, which this node has just written, covers endpoints too.
 
     Raises:
         UnavailableError: no majority of the nodes answers.
     """
-    settings, peer_names = context.settings, await list_peer_names(context)
+    settings, nodes = context.settings, await context.directory.refresh()
+    peer_names = sorted(nodes.keys() - {settings.name, *context.directory.list_removed_names()})
     requests = dict.fromkeys(peer_names, CheckLocation(get_store_url(context), new_key))
     replies = await call_replicas(context.transport, requests, object, CHECK_TIMEOUT_SECONDS)
     silent_names = [name for name in peer_names if name not in replies]

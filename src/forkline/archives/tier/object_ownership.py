@@ -115,6 +115,10 @@ class ObjectOwnership:
         is_due = not (is_complete and is_current) or now > self._changed_at + RENEWAL_SECONDS
         return ClaimState(published, stored, revision, is_due)
 
+    def is_published(self, state: ClaimState) -> bool:
+        """Return whether the bucket's claim names this node, and not only the store's."""
+        return state.published is not None and self._directory in state.published.directories
+
     def require_no_recent_takeover(self) -> None:
         """Raise `UnavailableError` while the former owner may have yet to write its hold."""
         if asyncio.get_running_loop().time() < self._takeover_seen_at + TAKEOVER_GRACE_SECONDS:

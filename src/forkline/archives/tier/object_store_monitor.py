@@ -10,7 +10,6 @@ from forkline.archives.tier.location_check import (
     CheckLocation,
     compare_locations,
     get_store_url,
-    list_peer_names,
 )
 from forkline.archives.tier.object_holds import ObjectHolds
 from forkline.archives.tier.object_layout import ObjectLayout
@@ -188,8 +187,8 @@ class ObjectStoreMonitor:
     async def _find_write_refusal(self, marker: _Marker) -> tuple[str | None, bool]:
         """Replace the marker and renew the claim if that is due, unless this node may not write.
 
-        Also return whether it may delete objects. That needs no renewal, and the marker only if
-        the node has peers whose location could differ.
+        Also return whether it may delete objects. A full bucket refuses the renewal and the marker.
+        Its own claim must then name this node, so that no other cluster can own that location.
         """
         try:
             claim = await self._ownership.read_own_claim()
@@ -227,7 +226,7 @@ class ObjectStoreMonitor:
         except ObjectStoreError as error:  # a bucket that refuses writes can still be read
             if self.write_refusal != str(error):
                 logger.warning("%s", error)
-            return str(error), has_new_marker or not await list_peer_names(self._context)
+            return str(error), has_new_marker or self._ownership.is_published(claim)
         return None, True
 
     async def _find_minority_refusal(self, new_key: str | None) -> str | None:
