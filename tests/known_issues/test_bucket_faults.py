@@ -2,11 +2,14 @@
 
 import asyncio
 
+from tests.archives.tier.test_object_holds import start_as_copy
+from tests.archives.tier.test_saved_pins import lose_history, promote_cluster, unpin_run
 from tests.known_issues.expected_failures import (
     assert_correct,
     xfail_with_trigger,
 )
 from tests.simulator.client import read_export
+from tests.simulator.object_store import OPERATIONS
 from tests.simulator.steps import (
     RUN_ID,
     call_ingress,
@@ -14,8 +17,10 @@ from tests.simulator.steps import (
 )
 from tests.simulator.unchecked_steps import (
     create_sealed_run,
+    delete_run,
     get_outcome,
     get_stored_run,
+    pin_run,
     simulate,
 )
 
@@ -48,3 +53,37 @@ def test_uploads_continue_after_all_nodes_have_rebooted(has_trigger):
         assert_correct(get_stored_run(cluster).streams[0].stored_object, "nothing is uploaded")
 
     simulate(steps, archive_cache_bytes=2**30)
+
+
+@xfail_with_trigger("a stopped original leaves the bucket as one that is gone does")
+def test_promoted_copy_leaves_the_archives_of_a_stopped_original(has_trigger):
+    """The rebooted nodes stand for the copy. The original is their earlier state."""
+
+    async def steps(cluster):
+        machine = cluster.machines[0]
+        await create_sealed_run(machine)
+        await start_as_copy(cluster)
+        if has_trigger:
+            await promote_cluster(machine)
+        cluster.checker.runs[RUN_ID].stored_states.add("deleted")  # permits the objects' deletion
+        await delete_run(machine)
+        await asyncio.sleep(10)
+        assert_correct(cluster.bucket.list_archive_keys(), "the original's only archive is deleted")
+
+    simulate(steps, archive_cache_bytes=0)
+
+
+@xfail_with_trigger("only the bucket has the version that the unpin must exceed")
+def test_unpin_in_an_outage_of_the_bucket_outranks_a_lost_pin(has_trigger):
+    async def steps(cluster):
+        [machine] = cluster.machines
+        await create_sealed_run(machine)
+        async with lose_history(cluster):
+            await pin_run(machine)
+        cluster.bucket.refused_operations = set(OPERATIONS if has_trigger else ())
+        await unpin_run(machine)
+        cluster.bucket.refused_operations = set()
+        await promote_cluster(machine)
+        assert_correct(not get_stored_run(cluster).is_pinned, "the run is pinned again")
+
+    simulate(steps, 1, replication_factor=1, archive_cache_bytes=0)
