@@ -57,7 +57,7 @@ def test_earlier_amendment_with_exclusions_hides_no_late_record(client, run_id, 
     assert_correct(best != [f"{run_id}-copy"], best)
 
 
-@xfail_with_trigger("a gate that has expected_tests expects equal trials of every sampled test")
+@xfail_with_trigger("a test that no worker drew counts as missing, which leaves a trend open")
 def test_trend_of_sampled_runs_decides_with_one_undrawn_test(has_trigger):
     runs = {f"step-{step}": draw_sampled_run(step, 0.5 + step / 10) for step in range(3)}
     for record in runs["step-1"] if has_trigger else ():
