@@ -20,3 +20,6 @@ delete. The same holds for a reboot of all nodes: their disks and the bucket equ
 A machine's DMI UUID would differ in most copies, but not in a snapshot that is mounted on the original's machine, and only root can read it.
 
 **Test.** `tests/archives/tier/test_object_holds.py`.
+
+**Later.** An independent tester (a model) found that an original whose etcd was down wrote no hold, because each probe reads etcd first. After 4 s without etcd, a node now compares the bucket's claim with the last
+one that it has read from etcd. Only a takeover counts, since a renewal omits a removed node too.

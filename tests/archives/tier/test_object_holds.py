@@ -9,6 +9,7 @@ from forkline.archives.tier.object_holds import Hold
 from forkline.archives.tier.object_ownership import TAKEOVER_STEP, Claim
 from forkline.metadata.model import decode_value, encode_value
 from tests.archives.tier.test_saved_pins import promote_cluster
+from tests.simulator.metadata import SimulatedStore
 from tests.simulator.object_store import LAYOUT
 from tests.simulator.steps import RUN_ID, start_machines
 from tests.simulator.unchecked_steps import create_sealed_run, delete_run, simulate
@@ -92,3 +93,19 @@ def test_restarted_node_releases_only_its_own_unneeded_hold():
         assert list_holds(cluster) == [f"{prefix}-other"]
 
     simulate(steps, 1, replication_factor=1, archive_cache_bytes=0)
+
+
+@pytest.mark.parametrize("step", [1, TAKEOVER_STEP], ids=["renewal", "takeover"])
+def test_former_owner_holds_its_objects_while_etcd_is_down(monkeypatch, step):
+    async def steps(cluster):
+        objects = cluster.bucket.objects
+        await create_sealed_run(cluster.machines[0])
+        monkeypatch.setattr(SimulatedStore, "_execute", lambda *_: None)
+        await asyncio.sleep(1)
+        claim = decode_value(objects[LAYOUT.claim_key], Claim)
+        later_claim = replace(claim, sequence=claim.sequence + step + 9, directories=[])
+        objects[LAYOUT.claim_key] = encode_value(later_claim)
+        await asyncio.sleep(1)
+        assert bool(list_holds(cluster)) == (step == TAKEOVER_STEP)
+
+    simulate(steps, archive_cache_bytes=0)

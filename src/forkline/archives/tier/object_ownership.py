@@ -85,6 +85,8 @@ class ObjectOwnership:
         self._directory = _identify_directory(process)
         self._published: Claim | None = None  # the bucket's claim at the last read
         self._changed_at = asyncio.get_running_loop().time()  # of `_published`
+        self._stored: Claim | None = None  # the store's claim at the last read
+        self._stored_read_at = -math.inf
         self._takeover_number = 0  # changes at each takeover
         self._takeover_seen_at = -math.inf
         self._listed_nodes: object = None  # `NodeDirectory.nodes` at the last `add_peers`
@@ -114,6 +116,18 @@ class ObjectOwnership:
         is_complete = stored and published and stored.directories == published.directories
         is_due = not (is_complete and is_current) or now > self._changed_at + RENEWAL_SECONDS
         return ClaimState(published, stored, revision, is_due)
+
+    async def find_takeover(self, max_age_seconds: float) -> int | None:
+        """Like `displaced_sequence`, once the store has not answered for `max_age_seconds`."""
+        stored, now = self._stored, asyncio.get_running_loop().time()
+        is_current = now < self._stored_read_at + max_age_seconds
+        if is_current or stored is None or self._directory not in stored.directories:
+            return None
+        published = await self._read_published()
+        if published is None or self._directory in published.directories:
+            return None
+        # A renewal by this node's own cluster omits its directory too, after its removal.
+        return stored.sequence if published.sequence >= stored.sequence + TAKEOVER_STEP else None
 
     def is_published(self, state: ClaimState) -> bool:
         """Return whether the bucket's claim names this node, and not only the store's."""
@@ -202,9 +216,10 @@ class ObjectOwnership:
 
     async def _read_stored(self) -> tuple[Claim | None, int]:
         entry = await self._registry.store.get(CLAIM_KEY)
+        self._stored, self._stored_read_at = None, asyncio.get_running_loop().time()
         with suppress(CorruptDataError):
-            return entry and decode_value(entry.value, Claim), get_revision(entry)
-        return None, get_revision(entry)
+            self._stored = entry and decode_value(entry.value, Claim)
+        return self._stored, get_revision(entry)
 
 
 def _identify_directory(process: ProcessIdentity) -> _Directory:

@@ -76,6 +76,14 @@ class ObjectStoreMonitor:
         async with asyncio.TaskGroup() as group:
             group.create_task(repeat_forever(self.probe_marker, PROBE_INTERVAL_SECONDS))
             group.create_task(repeat_forever(self._ownership.add_peers, PEER_CHECK_SECONDS))
+            group.create_task(repeat_forever(self._hold_without_metadata, PROBE_INTERVAL_SECONDS))
+
+    async def _hold_without_metadata(self) -> None:
+        """No probe reaches the claim in an outage of etcd, which may prompt a copy's promotion."""
+        async with _limit_probe_time():
+            sequence = await self._ownership.find_takeover(2 * PROBE_INTERVAL_SECONDS)
+            if sequence is not None:
+                await self._holds.renew_displaced_hold(sequence)
 
     async def take_ownership(self, request: ClaimObjects) -> None:
         """Raises `ConflictError` if a node has another location, which may be the original's."""
