@@ -355,3 +355,32 @@ def test_renaming_all_pass_workers_keeps_the_interval():
     lower_bounds = [pool(records).interval.lower for records in runs]
 
     assert min(lower_bounds) == pytest.approx(max(lower_bounds))
+
+
+def list_renamed_bounds(rows, **options):
+    """Return all bounds for each of eight namings. A row is a worker, fork, scores and fields."""
+
+    def list_bounds(prefix):
+        records = (
+            build_record(f"{prefix}{worker}", scores, "root", f"{prefix}{fork}", **fields)
+            for worker, fork, scores, fields in rows
+        )
+        result = pool(records, **options)
+        rates = (rate.pass_at_k for rate in result.repeated_pass_rates)
+        return [get_bounds(item.interval) for item in (result, *result.filled_estimates, *rates)]
+
+    return np.array([list_bounds(prefix) for prefix in "abcdefgh"])
+
+
+def test_names_do_not_choose_the_execution_that_gives_a_trial_its_size():
+    rows = [
+        (1, 0, {"t2": [0], "t5": [None]}, {"retry": 0, "trial": "a"}),
+        (4, 1, {"t2": [None], "t5": [0]}, {"retry": 0, "trial": "b"}),
+        (1, 0, {"t2": [1], "t5": [None, 1]}, {"retry": 1}),
+        (0, 1, {"t2": [1], "t5": [1, 1, 1]}, {"retry": 0}),
+        (2, 1, {"t2": [0, 1, None], "t5": [1, 1]}, {"retry": 2, "trial": "b"}),
+    ]
+
+    bounds = list_renamed_bounds(rows, missing_score="random", repeats="planned")
+
+    assert np.ptp(bounds, axis=0).max() < 1e-9

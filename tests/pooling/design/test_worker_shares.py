@@ -160,3 +160,18 @@ def test_reexecution_in_another_small_fork_is_no_further_worker() -> None:
     ]
 
     assert forkline.pool(records).interval.lower < -0.09
+
+
+def test_workers_without_a_score_join_the_shard_of_no_other_worker():
+    """Such workers had the label of the first record's shard, and names decide which is first."""
+
+    def compute_lower_bound(prefix: str) -> float:
+        records: list[RecordDict] = [
+            {"worker_id": f"{prefix}a", "scores": {"t0": 1}},
+            {"worker_id": f"{prefix}b", "scores": {"t6": None}, "trial": "seed"},
+            {"worker_id": f"{prefix}c", "scores": {"t0": 0, "t4": 1}},
+        ]
+        roster = [{"worker_id": f"{prefix}d", "tests": ["t0", "t2", "t5"]}]
+        return forkline.pool(records, roster=roster).filled_estimates[1].interval.lower
+
+    assert np.ptp([compute_lower_bound(prefix) for prefix in "abcdefgh"]) < 1e-9

@@ -70,13 +70,20 @@ class RecordSet:
 
     @cache_attribute
     def distinct_rows(self) -> Integers:
-        """The index of one of a worker's records for each trial and test set."""
+        """The index of one of a worker's records for each trial and test set.
+
+        It is the one with the most tests that count, and then with the lowest retry.
+        """
         columns, trials = self.columns, self.executions.trials[self.positions]
         sets, workers = (
             columns.test_set_indexes[self.positions],
             columns.node_indexes[self.positions],
         )
-        return list_distinct_rows(trials + sets, trials, workers)
+        rows = list_distinct_rows(*(keys := (trials + sets, trials, workers)))
+        if len(rows) == len(sets) or not self.has_declared_ties:
+            return rows
+        order = np.lexsort((self.executions.ranks[self.positions], -self.test_counts))
+        return np.sort(order[list_distinct_rows(*(key[order] for key in keys))])
 
     @cache_attribute
     def shard_nodes(self) -> Integers:

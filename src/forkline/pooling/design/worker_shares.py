@@ -20,8 +20,7 @@ def sum_test_shares(
 ) -> Rounds[Array | None]:
     """Return three rows by record, or None if the test counts show evenness.
 
-    The first is the answer to `RecordSharesQuery`, and the others are the `LinkedExecutions` of the
-    distinct records.
+    The first is the answer to `RecordSharesQuery`, and the others are the `LinkedExecutions`.
     """
     columns, positions = records.columns, records.positions
     if records.branch_depth == 0 or not may_share_tests:
@@ -37,12 +36,16 @@ def sum_test_shares(
     is_uneven = are_siblings_uneven(np.zeros(sets.max() + 1, np.int64), sets, weights)
     if not is_uneven:
         return None
-    keys = np.zeros((2, len(shares)), np.int64)
-    links = yield from map_queries(
-        PlannedEvidenceQuery, link_executions(columns.test_set_indexes, rows)
+    all_sets = columns.test_set_indexes
+    links = np.array(
+        (yield from map_queries(PlannedEvidenceQuery, link_executions(all_sets, rows)))
     )
-    keys[:, rows] = links
-    return np.array([shares, *keys])
+    # Imputed scores add records that are not among `rows`. Their test sets give their labels.
+    labels = np.tile(links.max() + 1 + np.arange(all_sets.max() + 1), (2, 1))
+    labels[:, sets] = links
+    labels = labels[:, all_sets]
+    labels[:, rows] = links
+    return np.array([shares, *labels])
 
 
 def omit_linked_groups(test_shares: Array | None) -> Array | None:
