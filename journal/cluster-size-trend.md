@@ -44,6 +44,15 @@ This is a measurement and no proof. Linear statistics inside the monotone search
 **A false pass is worse than a bound that is not monotone.** So the trend reads the scores as they are, and only widens, as the bounds for undeclared retries do.
 It is 0 if the log sizes have a standard deviation of at most 0.25, so forks and clusters of about equal sizes keep a monotone bound.
 
+The opposite envelope is monotone too: the *lowest* bound of any run with higher scores. It only widens, so it keeps the coverage. But raising the small clusters to 1 costs little weight and creates a trend.
+Four such runs already give these mean margins, at a rate of 0.7 without a correlation, in 40 runs each. It was not kept.
+
+| Clusters, shape of their sizes | Size trend | Envelope, at least | Largest rise of today's bound from one further failure |
+|---|--:|--:|--:|
+| 20, 0.6 | 0.109 | 0.265 | 0.023 |
+| 20, 1 | 0.131 | 0.345 | 0.039 |
+| 60, 1 | 0.061 | 0.107 | 0.005 |
+
 ## Result
 
 Each miss rate is that of the worse bound in 1,000 runs. The fit used designs like those of the first row, and the decisions on SWE-bench led to the factor for a dominant cluster.
@@ -60,6 +69,35 @@ Each miss rate is that of the worse bound in 1,000 runs. The fit used designs li
 | Decisions on 190 pairs of METR's agents by task family; a CR2 t test makes 162 | 147 | 145 |
 
 Without clusters, both data sets keep all decisions of the paired t test. The bold rows remain a known issue: 23% of the samples of 14 clusters with two sizes have no large one, and so no trend to read.
+
+## More skewed sizes
+
+With a shape of 2 and a correlation of 1, further clusters did not help: 12, 25 and 60 all missed in over 20% of runs. These options had 500 runs of each design. s is the unweighted standard deviation of the log sizes.
+The costs are mean lower margins without a correlation, over the earlier ones.
+
+| Option | Shape 2: 12 clusters | 25 | Pareto, 14 | Two sizes, 14 | Cost: even sizes | Shape 1 |
+|---|--:|--:|--:|--:|--:|--:|
+| Before | 23.2% | 25.4% | 8.6% | 18.2% | 1 | 1 |
+| The trend times s⁴, from s = 1 on | 9.6% | 4.8% | 8.6% | 18.2% | 1.00 | 1.05 |
+| No factor for a dominant cluster, from s = 1.5 on | 11.2% | 10.2% | 8.6% | 18.2% | 1.00 | 1.03 |
+| Four times the trend | 3.2% | 1.8% | 3.0% | 15.6% | 1.25 | 1.24 |
+| A further standard error in every run | 7.4% | 12.8% | 3.0% | 6.4% | 1.92 | 1.68 |
+| **The trend times 1 to 4, as s rises from 1 to 1.4** | 9.2% | 4.0% | Not measured | Not measured | Not measured | 1.06 |
+
+The last row made comparisons on SWE-bench Verified's 12 repositories 1.49 times as wide, and cost 20 of 117 simulated decisions, without covering 12 clusters. So the gain starts at 12 clusters and is whole from 18 on.
+The product measures s with roots, which understate it, and ramps from 0.95 to 1.35. With new seeds, and 500 runs for each miss rate:
+
+| Design | Before | After |
+|---|--:|--:|
+| Shape 2, correlation 1: 25 and 60 clusters | 26.8%, 21.6% | 4.6%, 0.6% |
+| Shape 2, correlation 0.6, 30 clusters of normal scores | 10.4% | 6.8% |
+| Shape 1.7, correlation 0.8, 20 clusters | 4.2% | 2.4% |
+| Shape 2, correlation 1, 12 clusters | 21.0% | 21.0% |
+| Median width without a correlation: shape 0.6, 1 and 1.7 | 1 | 1.00, 1.01 to 1.04, 1.29 |
+| Decisions on 190 pairs of METR's agents by task family, from each task's mean | 126 | 126 |
+
+Two sizes cannot be covered cheaply. Of the samples of 14 clusters, 23% have no large one, and are also samples of a population of even clusters. There the large clusters would hold 53% of the tests,
+so an interval that covers both must reach their score's effect in every run of even clusters.
 
 ## Gates relied on monotone bounds
 

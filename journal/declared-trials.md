@@ -35,11 +35,38 @@ So where the detection worked, an undeclared run is now worse off: its estimate 
 | Nulls that a retry replaces are not missing under `"random"` | With 25% errors, all retried, a gate passed at 0.577 for a true 0.5, at any `max_missing_share` | No |
 | A retry whose first execution left no record is complete | If half of the failures kill their sandbox, a gate passed at 0.577 for a true 0.5 | No. The slot counts in the estimate and is also missing, which gives 0.463 |
 
+## Two further attempts
+
+**The carry-over bound for workers with one test.** Any failure and pass of one test then may continue each other, so the interval reaches the means of the tests' lowest and highest scores. In 60 runs each:
+
+| One test a worker, undeclared | Coverage | Width | With that bound: coverage | Width |
+|---|--:|--:|--:|--:|
+| Three seeds carry passes over | 0% | 0.072 | 100% | 0.669 |
+| Four sound seeds | 93% | 0.071 | 100% | 0.672 |
+| Decisions of a paired t test on 200 tests of four sound seeds | 46 of 46 | | 0 of 46 | |
+
+It was not kept, and no other rule can do better on the first without failing the second. Let each test pass with the chance 1/2, and let a second worker repeat a pass or else try again. A test then has 0, 1 or 2 passes with the chances
+1/4, 1/4 and 1/2, and the true score is 0.5. Two honest seeds give the same records if 1/8, 1/2 and 3/8 of the tests pass with the chances 0, 1/2 and 1, and their true score is 0.625.
+An interval that covers both is 0.125 wide for any number of tests. Only `trial` and `retry` separate them.
+
+**The estimate from the records with a test of their own.** The choice may read only IDs, so it applies to every run in which one record's tests are a part of another's. Bias and standard deviation on 400 tests, in 400 runs, or 40 for the second row:
+
+| Undeclared design | Today | Those records | Mean over attempts |
+|---|--:|--:|--:|
+| Failures retried twice, shards of 20 | +0.112 ± 0.021 | **+0.002** ± 0.024 | −0.090 ± 0.021 |
+| The same, one test a worker | +0.108 ± 0.026 | +0.108 ± 0.026 | −0.093 ± 0.026 |
+| The worst quarter of the shards rerun | +0.012 ± 0.024 | +0.012 ± 0.024 | −0.009 ± 0.023 |
+| Half of the failures end their worker, and its shard of five runs again | +0.014 ± 0.024 | **+0.027** ± 0.026 | −0.009 ± 0.023 |
+| Four sound seeds, of which three lack up to 19 tests | +0.001 ± 0.017 | +0.000 ± **0.025** | +0.000 ± 0.017 |
+
+It fixes one of three designs. It doubles the bias where the short record is the first attempt, and discards three of four sound seeds. Choosing by the scores would separate these designs,
+but that is the detection which this decision removed. It was not kept.
+
 ## Wrong guesses
 
 A fuzzer over trials, retries, rosters and options found three bugs that the examples had missed. The rows of a metric are in arrival order, so the
-choice among cloned records changed bits in about 1% of its runs. Two functions assumed that every record counts. It still finds that renaming workers moves a bound in about 0.5% of its runs,
-which mix clones, ties and rosters. A tester found that the shortcut for met roster entries also counted unlisted workers as planned, and that `missing_score=0` turned a misspelled metric into zeros.
+choice among cloned records changed bits in about 1% of its runs. Two functions assumed that every record counts. It also found that [renaming workers moved a bound](bugs/unscored-workers-join-another-shard.md)
+of runs that mix clones, ties and rosters. A tester found that the shortcut for met roster entries also counted unlisted workers as planned, and that `missing_score=0` turned a misspelled metric into zeros.
 
 ## Checks that changed
 

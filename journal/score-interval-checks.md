@@ -44,7 +44,7 @@ Seven had 20 or more large forks at 0.99 or more, with up to 4.9%. Two had small
 
 The grid flatters the last row, because its rates step over the worst case. By exact calculation at the bound itself, one failure in eight forks of five tests
 still misses in 4.6% of runs (5.1% before). Eight forks of ten tests went from 4.9% to 3.1%, and 14 forks of ten from 4.7% to 3.1%. That costs eight forks of 30 tests with one failure
-a bound of 0.947 in place of 0.956. A stronger offset would widen runs near the end of the range further, and those are already wide, so the rest remains a known issue.
+a bound of 0.947 in place of 0.956. [A later change](bugs/few-failures-in-forks-miss.md) covers the rest.
 
 ## Decisions on 15 problems
 
@@ -72,4 +72,22 @@ The unseen test of step 1 lowered the estimate by its mean. If half of the strat
 With 120 tests in 2 to 60 strata, the lower bound missed in 7.1% to 8.3% of about 1,400 runs, and at 0.9 in up to 6.0%. The unseen test now lies in the stratum where it moves the estimate most.
 Those 15 designs miss in at most 3.2%. They are 5% to 31% wider, most where a stratum has hardly any failures.
 
-Comparisons correct for the measured skewness, which strata of two tests cannot show. They still miss in 6% to 7% of about 200 runs.
+Comparisons correct for the measured skewness, which [strata of two tests hid](bugs/small-strata-hide-skewness.md).
+
+## The worst designs of the calibration were chance
+
+The manual's table has 400 runs for each design, so its highest rates reach 4.8%. All 394 designs but the comparisons of costs were run again with that seed. Each one at 3.0% or more
+then got new runs in steps of 1,000, until its rate was 2.5 standard errors from 3.5%. This preceded the changes for rare costs and few failures, which only widen.
+
+| Suite | Designs repeated | Highest of 400 runs | Highest in the new runs | Its runs |
+|---|--:|--:|--:|--:|
+| Random comparisons | 3 | 4.8% | 2.7% | 4,000 |
+| Random designs | 2 | 4.0% | 2.9% | 7,000 |
+| Forks with the largest effects | 5 | 4.0% | 2.5% | 3,000 |
+| The same, compared | 3 | 3.8% | 2.5% | 2,000 |
+| Clusters | 3 | 3.8% | 1.9% | 1,000 |
+| Clusters whose size predicts their score | 1 | 3.8% | 2.8% | 7,000 |
+| Log-normal costs | 4 | 3.5% | 2.9% | 8,000 |
+| Forks without effects, compared | 1 | 3.0% | 1.1% | 1,000 |
+
+None is a miss. The one real excess, 5.6% for twenty compared costs, went with the [allowance for rare outliers](cost-differences.md#rare-outliers).

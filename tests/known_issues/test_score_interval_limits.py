@@ -1,14 +1,15 @@
 """Designs on which one bound of the score interval misses too often, or is needlessly far."""
 
 import numpy as np
-from scipy import special, stats
+from scipy import stats
 
 from calibration.one_sided import MAX_MISS_RATE, measure_design
 from calibration.tail_designs import SizedClusterDesign
 from forkline import compare, pool
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 from tests.pooling.scores.score_builders import build_record, get_width, name_scores
-from tests.pooling.test_skewed_effects import build_forks, draw_passes
+from tests.pooling.test_name_independence import list_renamed_bounds
+from tests.pooling.test_skewed_effects import build_forks, compute_miss_rate, draw_passes
 
 
 @xfail_with_trigger("a sample often lacks all of the rare clusters that hold most tests")
@@ -27,32 +28,6 @@ def test_comparison_of_eight_forks_is_near_the_width_of_welch(has_trigger):
         interval = compare(*(build_forks(rows, has_scores=True) for rows in runs)).interval
         ratios.append(get_width(interval) / np.ptp(test.confidence_interval()))
     assert_correct(np.median(ratios) < 1.3, np.median(ratios))
-
-
-@xfail_with_trigger("the allowance for skewed effects is too small for one failure in 40 tests")
-def test_single_failure_in_eight_small_forks_is_covered(has_trigger):
-    size = 5 if has_trigger else 30
-    rows = np.arange(8 * size).reshape(8, size) > 0
-    lower = pool(build_forks(rows, has_scores=True)).interval.lower
-    # The exact chance of at most one failure, with the largest assumed effects and that mean.
-    points, weights = special.roots_hermitenorm(80)
-    rates = special.ndtr(special.ndtri(lower) * np.hypot(1, 0.8) + 0.8 * points)
-    none, one = (np.average(stats.binom.pmf(n, size, 1 - rates), weights=weights) for n in (0, 1))
-    miss_rate = none**8 + 8 * one * none**7
-    assert_correct(miss_rate <= MAX_MISS_RATE, miss_rate)
-
-
-@xfail_with_trigger("two tests are symmetric about their stratum's mean, so they show no skewness")
-def test_comparison_with_strata_of_two_tests_covers_rare_regressions(has_trigger):
-    """The baseline passes 60 of 120 tests, and the candidate fails 4 of those."""
-    tags = name_scores([{"x": str(n // (2 if has_trigger else 60))} for n in range(120)])
-    a, b = (
-        [build_record(0, name_scores([n < 60 and n not in failed for n in range(120)]), tags=tags)]
-        for failed in ((0, 2, 4, 6), ())
-    )
-    lower = compare(a, b, stratify_by="x").interval.lower
-    miss_rate = stats.binom.cdf(4, 60, -2 * lower)
-    assert_correct(miss_rate <= MAX_MISS_RATE, miss_rate)
 
 
 @xfail_with_trigger("on a slice, a fork's size is its weight, which shared tests reduce")
@@ -83,3 +58,20 @@ def test_lowering_a_score_raises_no_bound_of_uneven_clusters(has_trigger):
         for row in (passes, lowered)
     )
     assert_correct(after.lower <= before.lower, (before.lower, after.lower))
+
+
+@xfail_with_trigger("the rare failures of huge forks are more clustered than the offset allows")
+def test_single_failure_in_a_thousand_large_forks_is_covered(has_trigger):
+    size = 1000 if has_trigger else 100
+    rows = np.arange(1000 * size).reshape(1000, size) > 0
+    lower = pool(build_forks(rows, has_scores=True)).interval.lower
+    miss_rate = compute_miss_rate(lower, 1000, size, failure_count=1)
+    assert_correct(miss_rate <= MAX_MISS_RATE, miss_rate)
+
+
+@xfail_with_trigger("record IDs still decide a few ties among clones whose lists have nulls")
+def test_renaming_clones_with_nulls_changes_no_bound(has_trigger):
+    scores = {"t4": [None if has_trigger else 1, 1], "t0": [1, 1]}
+    rows = [(0, 0, {"t0": 1}, {}), (1, 0, scores, {}), (2, 0, scores, {})]
+    change = np.ptp(list_renamed_bounds(rows, repeats="planned"), axis=0).max()
+    assert_correct(change < 1e-9, change)

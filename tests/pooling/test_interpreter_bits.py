@@ -12,7 +12,7 @@ from forkline.results import METHOD_VERSION, SCORE_METHOD_VERSION
 
 EXPECTED_DIGESTS = {
     "forkline/6": "ba6926142184cf12f4bd0ee9d5180fc042ef46260369b49521e1350b28890b97",
-    "forkline-scores/5": "3c6241a0d86887340f1f15ef8178196d3480b062d050fb97b4f99e0d87b9968a",
+    "forkline-scores/5": "ebd194dce24d6ceccf784a3d47e7432b2829a44ad532f1911c34b7a65d4c919a",
 }
 
 

@@ -2,8 +2,9 @@
 
 import numpy as np
 import pytest
-from scipy import stats
+from scipy import special, stats
 
+from calibration.one_sided import MAX_MISS_RATE
 from forkline import Record, pool
 
 TRIAL_COUNT, FORK_COUNT, TEST_COUNT, EFFECT_STDDEV = 600, 8, 200, 0.8
@@ -84,3 +85,25 @@ def test_fork_that_fails_whole_has_about_the_bound_of_one_failed_test(has_scores
     lower = pool(build_forks(rows, has_scores)).interval.lower
 
     assert -0.01 < lower - stats.binomtest(99, 100).proportion_ci().low < 0.003
+
+
+def compute_miss_rate(lower, fork_count, test_count, failure_count):
+    """Return the chance of up to `failure_count` failures, 0 or 1, at the mean `lower`."""
+    points, weights = special.roots_hermitenorm(80)
+    rates = special.ndtr(special.ndtri(lower) * np.hypot(1, EFFECT_STDDEV) + EFFECT_STDDEV * points)
+    none, one = (
+        np.average(stats.binom.pmf(n, test_count, 1 - rates), weights=weights) for n in (0, 1)
+    )
+    return none**fork_count * (1 + failure_count * fork_count * one / none)
+
+
+@pytest.mark.parametrize(
+    ("fork_count", "test_count", "failure_count"),
+    [(8, 5, 1), (8, 30, 1), (12, 5, 1), (32, 6, 0), (256, 40, 0)],
+)
+def test_run_with_at_most_one_failure_is_covered(fork_count, test_count, failure_count):
+    rows = np.arange(fork_count * test_count).reshape(fork_count, -1) >= failure_count
+
+    lower = pool(build_forks(rows, has_scores=True)).interval.lower
+
+    assert compute_miss_rate(lower, fork_count, test_count, failure_count) <= MAX_MISS_RATE

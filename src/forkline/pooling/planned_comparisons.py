@@ -71,7 +71,10 @@ class PlannedComparison:
         third_moment = -min(1.0, abs(self.skewness) / 2) * variance * math.sqrt(variance / count)
         counts = max(1.0, test_count / self.max_weight_ratio), count, max(1.0, count - 1)
         tests = TestTerm(*counts, variance, third_moment, step * step * variance, 0)
-        bounds, groups = build_bounds([self._build_bound()], tests), np.empty((GROUP_ROW_COUNT, 0))
+        bounds, groups = (
+            build_bounds([(self._build_bound(), tests)]),
+            np.empty((GROUP_ROW_COUNT, 0)),
+        )
         margin = -min(list_distances(bounds, [Weighting([]), Weighting(terms)], groups))
         variance += math.fsum(term.variance - term.noise_variance for term in terms)
         freedom = min([tests.degrees_of_freedom, *(term.degrees_of_freedom for term in terms)])

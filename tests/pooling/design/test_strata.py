@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from scipy import stats
 
+from calibration.one_sided import MAX_MISS_RATE
 from forkline import InvalidRequestError, compare, explain, pool
 from forkline.pooling.comparison import compare_stored
 from forkline.pooling.methods import compute_result
@@ -185,3 +186,32 @@ def test_stratum_without_a_failure_allows_for_unseen_ones(stratum_size):
     result = pool([build_record(0, scores, tags=tags)], stratify_by="x")
 
     assert result.interval.lower < 0.5 * 0.035 ** (1 / 60)
+
+
+@pytest.mark.parametrize("stratum_size", [2, 3, 60])
+@pytest.mark.parametrize("repeat_count", [1, 2])
+def test_comparison_with_small_strata_covers_rare_regressions(stratum_size, repeat_count):
+    """The baseline passes 60 of 120 tests, and the candidate fails 4 of those."""
+    tags = name_scores([{"x": str(n // stratum_size)} for n in range(120)])
+    a, b = (
+        [build_record(0, name_scores([[score] * repeat_count for score in row]), tags=tags)]
+        for failed in ((0, 6, 12, 18), ())
+        for row in [[n < 60 and n not in failed for n in range(120)]]
+    )
+
+    comparison = compare(a, b, stratify_by="x")
+
+    difference = comparison.repeated_pass_rates[0].pass_hat_k if repeat_count > 1 else comparison
+    assert stats.binom.cdf(4, 60, -2 * difference.interval.lower) <= MAX_MISS_RATE
+
+
+def test_costs_in_strata_of_two_tests_keep_the_allowance_for_their_skewness():
+    costs = np.random.default_rng(0).lognormal(0, 1, 100).tolist()
+    tags = name_scores([{"x": str(n // 2)} for n in range(100)])
+    records = [build_record(0, name_scores(costs), tags=tags)]
+
+    plain, stratified = (pool(records, stratify_by=tag) for tag in (None, "x"))
+
+    assert stratified.interval.upper - plain.estimate > 0.9 * (
+        plain.interval.upper - plain.estimate
+    )

@@ -114,6 +114,7 @@ def test_upper_bound_of_few_heavy_costs_misses_in_a_fortieth_of_the_runs():
         (SizedClusterDesign(60, correlation=1, effect_stddev=1), 300),
         (SizedClusterDesign(25, correlation=1, rate=0.7), 300),
         (SizedClusterDesign(12, correlation=1, rate=0.7), 300),
+        (SizedClusterDesign(40, correlation=1, rate=0.7, size_stddev=2), 100),
         (CostDesign(10, 1.5), 300),
         (ProbitDesign(0.9, (1, 1), 0.8, private_count=300, failure_rate=0.03), 1000),
     ],
@@ -267,6 +268,13 @@ def test_large_forks_at_the_end_of_the_range_keep_the_offset():
     failure_counts = np.array([0] * 12 + [1, 1, 2, 3, 5, 8, 12, 22])
     rows = np.arange(5000) >= failure_counts[:, None]
     assert pool(build_forks(rows, has_scores=True)).interval.lower < 0.997
+
+
+def test_offset_of_large_forks_keeps_growing_toward_the_end_of_the_range():
+    """At a mean of 0.999, the largest assumed effects give at most 11 failures in 3.6% of runs."""
+    failure_counts = np.array([0] * 14 + [1, 1, 1, 2, 2, 4])
+    rows = np.arange(5000) >= failure_counts[:, None]
+    assert pool(build_forks(rows, has_scores=True)).interval.lower < 0.999
 
 
 def test_tiny_worker_beside_two_equal_ones_does_not_make_sizes_informative():

@@ -1,5 +1,6 @@
 """The weights of tests under `stratify_by`, `stratum_weights` and `weight_by`."""
 
+import math
 import reprlib
 from dataclasses import dataclass
 
@@ -8,6 +9,7 @@ from msgspec.structs import replace
 
 from forkline.pooling.numerics.arithmetic import normalize_weights, sum_ordered
 from forkline.pooling.numerics.arrays import Floats
+from forkline.pooling.numerics.margins import TestTerm
 from forkline.pooling.queries import moment_queries as queries
 from forkline.pooling.queries.evidence_queries import Rounds
 from forkline.pooling.queries.moment_queries import Centering, TagValues, WeightSurvey
@@ -51,6 +53,37 @@ def measure_stratum_distance(distances: Floats, test_weights: Floats, test_count
     A stratum near the other end can lack its rare failures, although the mean is in the middle.
     """
     return float((distances * test_weights).max()) * test_count
+
+
+def restore_absorbed_moments(
+    tests: TestTerm, absorbed_share: float, deviations: Floats, sign: float
+) -> TestTerm:
+    """Return `tests` with the higher moments that residuals within small strata lack.
+
+    Two tests are symmetric about their mean, so their skewness shows only between the strata.
+
+    Args:
+        absorbed_share: The part of a test's deviation that its stratum's mean takes from it.
+        deviations: What each stratum adds to the estimate, less its share of the estimate.
+        sign: 1 for the lower bound, and -1 for the upper one.
+    """
+    if not (absorbed_share > 0 and tests.variance):
+        return tests
+    rest, third_moment = 1 - absorbed_share, 0.0
+    if square_sum := sum_ordered(np.square(deviations)):
+        error, spread = math.sqrt(tests.variance), math.sqrt(square_sum)
+        deviations = deviations * (error / spread)
+        third_moment = sum_ordered(np.square(deviations) * deviations)
+        # Strata that differ beyond their noise may be skewed themselves. So the moment fades with
+        # their spread, and never narrows a bound.
+        third_moment *= min(1.0, error / spread) * (sign * third_moment < 0)
+        third_moment *= 1 - rest * (rest - absorbed_share)
+    # One test that differs from its stratum leaves this share of its fourth power.
+    share = rest * (rest * rest * rest + absorbed_share * absorbed_share * absorbed_share)
+    return tests._replace(
+        third_moment=tests.third_moment + third_moment,
+        fourth_power_sum=tests.fourth_power_sum / share,
+    )
 
 
 def weigh_strata(sample: Sample, centering: Centering) -> Rounds[Strata | None]:

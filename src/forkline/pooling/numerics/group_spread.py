@@ -23,6 +23,10 @@ MIN_REPLICATE_COUNT = 3
 _EVEN_SIZE_STDDEV, _UNEVEN_SIZE_STDDEV = 0.25, 0.5
 # Fitted for log-normal sizes with a shape of up to 1; see journal/cluster-size-trend.md.
 _SIZE_TREND_FACTOR = 20
+# Between these standard deviations of the log sizes, that factor rises by this multiple of itself.
+_FITTED_SIZE_STDDEV, _SKEWED_SIZE_STDDEV, _SKEWED_SIZE_GAIN = 0.95, 1.35, 3
+# With fewer clusters, the trend is so noisy that this gain would cost many decisions.
+_MIN_GAIN_COUNT, _FULL_GAIN_COUNT = 12, 18
 _TIE_RATIO = 1 + 1e-9  # weights within this ratio may differ by rounding only
 # Rows of a table with a column for each group. Weights are positive and sum to 1, deviations are
 # from the weighted mean, and coefficients are positive. A column stands for _COUNT equal groups.
@@ -211,7 +215,23 @@ def measure_size_trend(groups: Any, start: int, end: int) -> float:
     share = min(1.0, (stddev - _EVEN_SIZE_STDDEV) / (_UNEVEN_SIZE_STDDEV - _EVEN_SIZE_STDDEV))
     rest = 1 - max_weight  # A sample with a dominant group is unlikely to lack a larger one.
     factor = _SIZE_TREND_FACTOR * share * rest * rest * rest / (root_sum * root_sum)
-    return factor * covariance / stddev
+    # The more skewed the sizes, the farther an unseen cluster lies beyond those of the sample.
+    return factor * _measure_size_gain(groups, start, end) * covariance / stddev
+
+
+@compile_helper
+def _measure_size_gain(groups: Any, start: int, end: int) -> float:
+    """Return the factor of the trend for skewed sizes, whose logarithms the caller has set."""
+    levels, count, total, square_sum = groups[_OTHER_MEAN], 0.0, 0.0, 0.0
+    for i in range(start, end):
+        count, total = count + groups[_COUNT, i], total + groups[_COUNT, i] * levels[i]
+    for i in range(start, end):
+        level = levels[i] - total / count
+        square_sum += groups[_COUNT, i] * level * level
+    excess = math.sqrt(square_sum / (count - 1)) - _FITTED_SIZE_STDDEV
+    share = min(1.0, max(0.0, excess / (_SKEWED_SIZE_STDDEV - _FITTED_SIZE_STDDEV)))
+    share *= min(1.0, max(0.0, (count - _MIN_GAIN_COUNT) / (_FULL_GAIN_COUNT - _MIN_GAIN_COUNT)))
+    return 1 + _SKEWED_SIZE_GAIN * share
 
 
 def compute_relevance(largest_share: float, group_count: int) -> float:

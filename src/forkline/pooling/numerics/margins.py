@@ -34,7 +34,9 @@ _LONG_SIDE_SKEWNESS, _SHORT_SIDE_SKEWNESS, _NOISE_SHARE = 0.9, 2, 0.6
 _MAX_CANCELLED_SHARE, _SLOW_DECAY_GROUP_COUNT = 0.6, 12
 _MAX_OFFSET_GROUP_RATIO, _MIN_OFFSET_NOISE_SHARE = 32, 0.25
 _MIN_AGREEING_GROUP_COUNT, _AGREEING_OFFSET_SLOPE = 20, 0.08
-_EXTREME_RATE_DISTANCE, _OFFSET_UNSEEN_TEST_COUNT = 0.005, 2.5
+_EXTREME_RATE_DISTANCE, _MIN_RATE_DISTANCE, _OFFSET_UNSEEN_TEST_COUNT = 0.005, 0.0005, 2.5
+_SMALL_GROUP_TEST_COUNT = 3  # fitted: the offset of groups of this many tests is doubled
+_CLUSTERED_FAILURE_FACTOR = 0.065  # fitted to the exact chance that many groups show no failure
 # If few tests differ, and by the whole range, t is too narrow. The variance then has two more such
 # tests. They fade beyond this many that differ.
 _PSEUDO_DIFFERENCE_COUNT, _MAX_SPARSE_DIFFERENCE_COUNT = 2, 16
@@ -359,12 +361,12 @@ def _compute_offset(bound: Any, term: Any, position: Position, error: float) -> 
     count = term.group_count
     imbalance, stddev = 2 * position.rate - 1, math.sqrt(rate * (1 - rate))
     offset = bound.johnson_factor * imbalance * imbalance * imbalance * stddev / count
-    offset *= _compute_multiple_test_share(term)
+    offset *= _compute_group_size_factor(term)
     noise_share = 1.0 if bound.is_monotone else _MIN_OFFSET_NOISE_SHARE
     error = max(error, noise_share * stddev * math.sqrt(term.cell_square_sum))
     limit = _MAX_OFFSET_GROUP_RATIO / count * term.critical_value * error
     # Effects are most skewed at the very end of the range, so a sample shows the least of them.
-    limit *= 1 + _EXTREME_RATE_DISTANCE / (_EXTREME_RATE_DISTANCE + 1 - position.rate)
+    limit *= 1 + _EXTREME_RATE_DISTANCE / (_MIN_RATE_DISTANCE + 1 - position.rate)
     if bound.is_monotone:
         limit += offset * _AGREEING_OFFSET_SLOPE * max(0, _MIN_AGREEING_GROUP_COUNT - count)
     return min(offset, limit)
@@ -395,7 +397,10 @@ def _compute_max_rate(bound: Any, terms: Any) -> Any:
     for term in terms:
         count = max(_MIN_MONOTONE_GROUP_COUNT - 1, term.group_count / 2)
         offset = compute_effect_offset(rate, count, bound.confidence) * (rate > 0.5)
-        offset *= term.relevance * _compute_multiple_test_share(term)
+        # That is 0 for many groups, but their rare failures still come in clusters.
+        size_root = math.sqrt(math.sqrt(term.square_sum / term.cell_square_sum))
+        offset = max(offset, _CLUSTERED_FAILURE_FACTOR * size_root * bound.unseen_test_share)
+        offset *= term.relevance * _compute_group_size_factor(term)
         distance = max(distance, bound.unseen_test_share + offset)
         if term.kind == TermKind.clusters:
             distance = max(
@@ -470,9 +475,13 @@ def _compute_effect_variance(term: Any, side: int) -> Any:
 
 
 @compile_helper
-def _compute_multiple_test_share(term: Any) -> Any:
-    """It is 0 for groups of one test, whose effects the margin of the tests covers."""
-    return max(0.0, 1 - term.cell_square_sum / term.square_sum)
+def _compute_group_size_factor(term: Any) -> Any:
+    """Return the factor of an offset. The margin of the tests covers groups of one test.
+
+    Groups of a few tests need more, because a low group often shows no failure.
+    """
+    test_share = term.cell_square_sum / term.square_sum
+    return max(0.0, 1 - test_share) * (1 + _SMALL_GROUP_TEST_COUNT * test_share)
 
 
 @compile_helper

@@ -68,6 +68,7 @@ class TermBuilder(abc.ABC):
         capacity += sum(
             len(self.get_factor(key).labels) * (1 if key[1] else 2) for key in sums.groups
         )
+        self.absorbed_share = 0.0  # see `restore_absorbed_moments`
         self.groups = np.empty((group_spread.GROUP_ROW_COUNT, capacity))
         self.test_term, self.factor_terms = self._build_test_term(), self._build_factor_terms()
 
@@ -89,6 +90,7 @@ class TermBuilder(abc.ABC):
             # Satterthwaite's approximation.
             count = square_sum * square_sum / self.get_test_sum(queries.WEIGHT_FOURTH_POWERS, 4)
             degrees_of_freedom = min(degrees_of_freedom, count * (1 - leverage))
+            self.absorbed_share = (leverage - square_sum) * bool(strata.tag)
         return TestTerm(
             test_count=self.total_weight / sums.tests.max_weight,
             effective_count=1 / square_sum,
@@ -108,7 +110,7 @@ class TermBuilder(abc.ABC):
         ordered = [(key, term) for key, term in terms.items() if term and term.relevance]
         if len(ordered) < 2:
             return dict(ordered)
-        ordered.sort(key=lambda item: self._rank_term(*item))
+        ordered = sorted(ordered, key=lambda item: self._rank_term(item[0], item[1], ordered))
         result = dict[FactorKey, FactorTerm]()
         for key, term in ordered:
             covered_share = 0.0
@@ -140,12 +142,18 @@ class TermBuilder(abc.ABC):
         sums = self.convert_sums(moments.sums[: queries.TAG_SUM_COUNT])
         return sums, float(moments.cell_squares), float(moments.noise_squares)
 
-    def _rank_term(self, key: FactorKey, term: FactorTerm) -> tuple[float, ...]:
+    def _rank_term(
+        self, key: FactorKey, term: FactorTerm, terms: list[tuple[FactorKey, FactorTerm]]
+    ) -> tuple[float, ...]:
         """Scores break ties only in a comparison, in which the order of the runs must not."""
         group_count = round(1 / term.square_sum, 6)
         if len(self._sums.runs) == 1:
             return (group_count,)
-        rest = () if isinstance(key, str) else (key[1], self._sums.centerings[key[0]].own_mean)
+        rest: list[float] = []
+        if not isinstance(key, str):
+            own_terms = (x for k, x in terms if not isinstance(k, str) and k[0] == key[0])
+            counts = sorted(round(1 / item.square_sum, 6) for item in own_terms)
+            rest = [key[1], self._sums.centerings[key[0]].own_mean, *counts]
         return group_count, -float(np.float32(term.variance)), *rest
 
     def _build_histogram(self) -> int:

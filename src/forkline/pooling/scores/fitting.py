@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from forkline.pooling.design.score_scale import ScoreScale, are_equal
 from forkline.pooling.design.score_shape import ScoreShape
-from forkline.pooling.design.strata import measure_stratum_distance
+from forkline.pooling.design.strata import measure_stratum_distance, restore_absorbed_moments
 from forkline.pooling.numerics.arithmetic import compute_critical_value, compute_unseen_share
 from forkline.pooling.numerics.long_tails import estimate_outlier_ratio
 from forkline.pooling.numerics.margins import (
@@ -102,8 +102,14 @@ def build_fit(
         tests, min_margin = tests._replace(variance=0.0), _allow_for_unseen_test(sums, confidence)
     estimate = scale.clip(min(max(sums.centerings[0].mean, totals.lowest), totals.highest))
     scales = _infer_scales(sums, scale, tests, tails)
-    rows = (_build_bound(sign, sums, scales, tests, confidence, tails) for sign in (1.0, -1.0))
-    bounds = build_bounds(rows, tests)
+    rows = []
+    for sign in 1.0, -1.0:
+        own = tests
+        if strata := sums.strata:
+            deviations = strata.weights * strata.offsets
+            own = restore_absorbed_moments(tests, builder.absorbed_share, deviations, sign)
+        rows.append((_build_bound(sign, sums, scales, own, confidence, tails), own))
+    bounds = build_bounds(rows)
     details = FitDetails(sums, builder, scale, estimate, tests, bounds, weightings)
     # A width below the spacing of floating-point numbers is rounded outward.
     lower, upper = (scale.clip(math.nextafter(estimate, end)) for end in (-math.inf, math.inf))

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from forkline.pooling.design.strata import measure_stratum_distance
+from forkline.pooling.design.strata import measure_stratum_distance, restore_absorbed_moments
 from forkline.pooling.numerics.arrays import Floats, Integers
 from forkline.pooling.numerics.group_spread import GROUP_ROW_COUNT, measure_spread
 from forkline.pooling.numerics.margins import Bound, FactorTerm, Position, TermKind, TestTerm
@@ -128,6 +128,8 @@ class RateFits:
         self._square_sums = np.maximum(_sum_rows(factors * squares), 1 / self.test_counts.clip(1))
         leverages = _sum_rows(factors * squares * squares / np.square(weights) * (counts > 1))
         leverages = np.maximum(self._square_sums, leverages / self._square_sums)
+        self._absorbed_shares = (leverages - self._square_sums) * bool(has_strata)
+        self._stratum_deviations = shares * (means - self.estimates)
         self._variances = _sum_rows(factors * deviations) / np.maximum(1e-9, 1 - leverages)
         self._freedoms = np.maximum(1, (1 - leverages) / self._square_sums)
         self._max_weights = (shares / weights).max(0) * sums.tests.max_weight
@@ -164,7 +166,9 @@ class RateFits:
             ends = row.rate * row.width + row.sign * width * self._stratum_offsets[:, rate]
             distance = measure_stratum_distance(ends, self._test_weights[:, rate], counts[0])
             rows[index] = row._replace(stratum_distance=distance)
-        distances = list_distances(build_bounds(rows, tests), weightings, source.terms.groups)
+        absorbed = float(self._absorbed_shares[rate]), width * self._stratum_deviations[:, rate]
+        bounds = build_bounds((x, restore_absorbed_moments(tests, *absorbed, x.sign)) for x in rows)
+        distances = list_distances(bounds, weightings, source.terms.groups)
         return [estimate + distance * source.unit for distance in distances]
 
     def _build_bound(self, sign: int, estimate: float, responses: Sequence[RateResponse]) -> Bound:

@@ -110,9 +110,9 @@ class ScoreFit(Struct, frozen=True):
         )
 
 
-def build_bounds(bounds: Iterable[Bound], tests: TestTerm) -> Array:
+def build_bounds(bounds: Iterable[tuple[Bound, TestTerm]]) -> Array:
     """Return the records of `bounds` for `list_distances`."""
-    return np.array([(*row, *tests, 0, 0, 0, 0, 0, 0) for row in bounds], BOUND_DTYPE)
+    return np.array([(*row, *tests, 0, 0, 0, 0, 0, 0) for row, tests in bounds], BOUND_DTYPE)
 
 
 def list_distances(
