@@ -8,6 +8,6 @@
 
 **Fix.** A directory also waits if the store names another one for its node, or if it has `superseded.marker`.
 
-**Limit.** An unmarked copy of a member's directory has the member's ID, and still upgrades the store. So does any directory of a cluster's only node.
+**Limit.** An unmarked copy of a member's directory has the member's ID, and still upgrades the store. So does an empty directory of a cluster's only node.
 
 **Test.** `test_only_the_current_directory_of_a_member_upgrades_the_store`.

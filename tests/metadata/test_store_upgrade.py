@@ -99,16 +99,18 @@ def test_removed_node_leaves_the_earlier_cluster_running(run_steps, tmp_path):
     ("stored_id", "is_marked", "is_upgraded"),
     [("other", False, False), ("own", True, False), ("own", False, True), ("", False, True)],
 )
+@pytest.mark.parametrize("name", ["a", "b"], ids=["two_nodes", "one_node"])
 def test_only_the_current_directory_of_a_member_upgrades_the_store(
-    run_steps, tmp_path, stored_id, is_marked, is_upgraded
+    run_steps, tmp_path, name, stored_id, is_marked, is_upgraded
 ):
     async def steps(earlier):
-        member = Node(name="a", url="", protocol_version=5, directory_id=stored_id)
-        assert await earlier.commit_node(member, 0, {}, {})
+        member = Node(name=name, url="", protocol_version=5, directory_id=stored_id)
+        assert await earlier.commit_node(member, (await earlier.read_node(name))[1], {}, {})
+        identity = Identity(5, CLUSTER_ID.hex(), name, "own")
         if is_marked:
             (tmp_path / SUPERSEDED_MARKER_PATH).touch()
         with suppress(UnavailableError):
-            await join_cluster(earlier.store, tmp_path, Identity(5, CLUSTER_ID.hex(), "a", "own"))
+            await join_cluster(earlier.store, tmp_path, identity, name=name)
         assert await earlier.has_generation_changed() == is_upgraded
 
     run_steps(steps)

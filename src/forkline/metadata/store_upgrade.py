@@ -33,11 +33,13 @@ async def upgrade_store(registry: Registry) -> None:
     registry.adopt_generation(cluster, Entry(GENERATION_KEY, value, revision))
 
 
-async def describe_earlier_peer(registry: Registry, name: str, protocol_version: int) -> str | None:
-    """Return why the node `name`, if it is not on a member's directory, must not upgrade.
+async def describe_earlier_peer(
+    registry: Registry, name: str | None, protocol_version: int
+) -> str | None:
+    """Return why a node that is not on a member's directory must not call `upgrade_store`.
 
     It may have been added to a running cluster with the wrong release, and the upgrade would stop
-    that cluster irreversibly.
+    that cluster irreversibly. The node `name` does not count as a peer.
     """
     for node in await registry.list_nodes():
         is_peer = node.name != name and node.membership != "removed"

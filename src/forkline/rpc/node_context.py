@@ -177,11 +177,16 @@ async def _upgrade_own_store(settings: NodeSettings, registry: Registry) -> None
     if identity and (identity.node != name or identity.format_version not in READABLE_VERSIONS):
         return
     node, _ = await registry.read_node(name)
-    is_joining = identity is None or SUPERSEDED_MARKER_PATH in disk.list_files(".")
-    if identity and node:  # `directory_id` is empty if the store does not know the directory
-        is_replaced = node.directory_id not in ("", identity.directory_id)
-        is_joining |= is_replaced or node.membership == "removed"
-    if is_joining and (problem := await describe_earlier_peer(registry, name, WIRE_VERSION)):
+    is_joining = identity is None or (node is not None and node.membership == "removed")
+    is_replaced = identity is not None and (
+        SUPERSEDED_MARKER_PATH in disk.list_files(".")
+        # `directory_id` is empty if the store does not know the directory.
+        or (node is not None and node.directory_id not in ("", identity.directory_id))
+    )
+    own_name = None if is_replaced else name  # the replacement is a peer too
+    if (is_joining or is_replaced) and (
+        problem := await describe_earlier_peer(registry, own_name, WIRE_VERSION)
+    ):
         _warn_once("the start is waiting: %s", problem)
         raise UnavailableError(problem)
     await upgrade_store(registry)
