@@ -84,7 +84,7 @@ That run fails again. The designs above pass in 0% to 0.9% of 66 to 200 runs, or
 | **With it on slices only** | 0.25 s |
 
 The rest is the slices' corrections. Without them, a large comparison would either list slices that are not equalized, or need the indexes, which takes over 2 s.
-A slice is still judged by weight, so one with equal attempts and unequal sharing can be refused. Counting attempts by lineage and slice needs another query, and was not built.
+A slice that would be refused for its weights [counts its attempts](bugs/size-warning-for-ties-and-slices.md) first.
 
 ## Speed
 

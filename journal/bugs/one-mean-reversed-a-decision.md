@@ -19,4 +19,8 @@ at most about the standard error of the shared tests if shared and private tests
 **Tests.** `test_record_with_only_a_mean_reverses_no_decision`, `test_equal_shifts_to_the_estimates_by_test_cancel`.
 
 **Nulls and retries.** Another independent tester (a model) removed that bound with nulls on the private tests, and moved it with superseded retries. The shift now omits
-records of later retries, and is also computed with nulls at each end of the range, or at their declared score. A roster's unreported scores still have only their weight as attempts.
+records of later retries, and is also computed with nulls at each end of the range, or at their declared score.
+
+**Rosters.** A roster's unreported scores had only their weight as attempts, so a mixed run that omitted its failed private tests passed 0.6 at a true 0.43.
+The shift now imputes them too, in up to four further rounds if such a run lacks scores. Entries whose worker or trial has a record with only a mean are left out, because no
+slot says which of their tests it covers. They keep their weight as attempts. The test is `test_omitted_private_tests_of_a_mixed_run_do_not_pass`.

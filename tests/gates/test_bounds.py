@@ -258,6 +258,22 @@ def test_record_with_only_a_mean_reverses_no_decision(rates, mean_count):
     assert forkline.evaluate_gate(mixed, **options).decision == "inconclusive"
 
 
+@pytest.mark.parametrize("missing_score", [None, 0])
+@pytest.mark.parametrize("has_trials", [False, True])
+def test_omitted_private_tests_of_a_mixed_run_do_not_pass(has_trials, missing_score):
+    records = draw_shared_and_private_tests(0, 0.8, 0.4)
+    for record in records if has_trials else ():
+        record["trial"] = record["worker_id"]
+    roster = [x | {"tests": list(x["scores"])} for x in records]
+    for entry in roster:
+        del entry["scores"]
+    for record in records[1:]:
+        record["scores"] = {x: y for x, y in record["scores"].items() if y or "shared" in x}
+    records[0] = convert_to_mean(records[0])
+    options = {"score_range": (0, 1), "roster": roster, "missing_score": missing_score}
+    assert forkline.evaluate_gate(records, at_least=0.6, **options).decision != "pass"
+
+
 def test_equal_shifts_to_the_estimates_by_test_cancel():
     sides = [draw_shared_and_private_tests(seed, 0.3, 0.9) for seed in (0, 1)]
     for records in sides:

@@ -34,18 +34,6 @@ def get_decision(*runs, **options):
         return str(error)
 
 
-@xfail_with_trigger("two of three forks that tie in size and score make any slope exact")
-def test_three_forks_of_which_two_tie_are_not_refused(has_trigger):
-    forks = enumerate([(1, 7), (1, 7 if has_trigger else 6), (4, 9)])
-    workers = [(fork, pass_count) for fork, (size, pass_count) in forks for _ in range(size)]
-    records = [
-        build_record(n, name_scores([test < count for test in range(10)], 10 * n), "s", f"f{fork}")
-        for n, (fork, count) in enumerate(workers)
-    ]
-    decision = get_decision(records, at_least=0.99)
-    assert_correct(decision in ("fail", "inconclusive"), decision)
-
-
 @xfail_with_trigger("costs below 1 look like a rate, for which a bound of 5 would be a percentage")
 def test_small_costs_pass_a_generous_limit(has_trigger):
     costs = np.random.default_rng(0).uniform(0.06, 0.1, 50) * (1 if has_trigger else 20)

@@ -7,9 +7,7 @@ import pytest
 import forkline
 from forkline.errors import ConflictError
 from tests.cli.gate_inputs import BASELINE, BETTER, WORSE, build_records
-from tests.gates.attempt_layouts import convert_to_mean
 from tests.gates.builders import gate_difference, gate_records
-from tests.gates.test_bounds import draw_shared_and_private_tests
 from tests.gates.worker_designs import omit_failures
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 
@@ -68,17 +66,6 @@ def test_gate_covers_three_omitted_tests_of_any_one_worker(has_trigger):
         filled = [*records[:index], failed, *records[index + 1 :]]
         filled_lower = forkline.compare(filled, baseline, **options).interval.lower
         assert_correct(lower < filled_lower + 1e-9, (lower, filled_lower))
-
-
-@xfail_with_trigger("beside a mean, a roster's unreported scores weigh as attempts, not as tests")
-def test_omitted_private_tests_of_a_mixed_run_do_not_pass(has_trigger):
-    records = draw_shared_and_private_tests(0, 0.8, 0.4)
-    roster = [{"worker_id": x["worker_id"], "tests": list(x["scores"])} for x in records]
-    for record in records[1:]:
-        record["scores"] = {x: y for x, y in record["scores"].items() if y or "shared" in x}
-    records[0] = convert_to_mean(records[0]) if has_trigger else records[0]
-    report = forkline.evaluate_gate(records, at_least=0.6, score_range=(0, 1), roster=roster)
-    assert_correct(report.decision != "pass", report.gate_interval)
 
 
 @xfail_with_trigger("chance explains a large difference in the mean size of very uneven workers")

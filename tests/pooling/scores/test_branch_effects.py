@@ -101,3 +101,40 @@ def test_forks_with_equal_attempts_are_not_equalized_on_all_tests(monkeypatch, i
 
     assert "informative_branch_size" not in result.warnings
     assert max(result.interval.upper, comparison.interval.upper) < 0.6
+
+
+@pytest.mark.parametrize(
+    ("forks", "is_informative"),
+    [([(1, 7), (1, 7), (4, 9)], False), ([(1, 2), (4, 9)] * 6, True)],
+)
+def test_forks_that_tie_need_a_slope_beyond_the_noise(forks, is_informative):
+    workers = [(fork, count) for fork, (size, count) in enumerate(forks) for _ in range(size)]
+    records = [
+        build_record(n, name_scores([test < count for test in range(10)], 10 * n), "s", f"f{fork}")
+        for n, (fork, count) in enumerate(workers)
+    ]
+    assert ("informative_branch_size" in pool(records).warnings) == is_informative
+
+
+def test_slice_of_forks_with_equal_attempts_is_not_refused():
+    rng, records = np.random.default_rng(0), []
+    for worker in range(512):
+        rate, first_test = (0.5, 100 * (worker + 1)) if worker < 20 else (0.9, 0)
+        scores = {f"t{first_test + index}": bool(rng.random() < rate) for index in range(100)}
+        lineage = ["s", f"b{worker % 16}", f"c{worker // 16 % 2}"]
+        tags = {test: {"half": str(index % 2)} for index, test in enumerate(scores)}
+        records.append(
+            {"worker_id": f"w{worker}", "lineage": lineage, "scores": scores, "tags": tags}
+        )
+    assert "informative_branch_size" not in pool(records, where={"half": "0"}).warnings
+
+
+def test_slice_whose_attempts_follow_the_scores_of_even_forks_is_refused():
+    rng, records = np.random.default_rng(0), []
+    for worker in range(512):
+        fork = worker // 16 % 2
+        scores = name_scores((rng.random(40) < 0.5 + 0.3 * fork).tolist(), 40 * worker)
+        tags = {x: {"domain": str(int(n < 8 + 24 * fork))} for n, x in enumerate(scores)}
+        records.append(build_record(worker, scores, "s", f"b{worker % 16}", f"c{fork}", tags=tags))
+    assert "informative_branch_size" not in pool(records).warnings
+    assert "informative_branch_size" in pool(records, where={"domain": "1"}).warnings

@@ -202,14 +202,18 @@ class Factor:
 
     def has_even_attempts(self, sample: Sample) -> bool:
         """Return whether sibling forks have equal attempts on `sample`, to within a tenth."""
+        return _is_whole_run(sample) and self.has_even_counts(self.records.test_counts)
+
+    def has_even_counts(self, test_counts: Array) -> bool:
+        """Return whether sibling forks have equal sums of their records' `test_counts`."""
         records, rows = self.records, self.records.distinct_rows
         parents = records.columns.node_parents
         nodes, groups = number_labels(
             parents[records.columns.node_indexes[records.positions[rows]]]
         )
-        counts = sum_by_group(groups, records.test_counts[rows].astype(np.float64))
-        siblings = fit_siblings(parents, nodes, counts, np.zeros(len(nodes)))
-        return _is_whole_run(sample) and not siblings.correlations
+        counts = sum_by_group(groups, test_counts[rows].astype(np.float64))
+        nodes, counts = nodes[counts > 0], counts[counts > 0]
+        return not fit_siblings(parents, nodes, counts, np.zeros(len(nodes))).correlations
 
     def split_groups(self, factor: "Factor") -> "FactorParts":
         """Return the intersections of these branches with the groups of `factor`."""

@@ -11,6 +11,7 @@ from statistics import NormalDist
 import numpy as np
 from msgspec.structs import replace
 
+from forkline.pooling.design.executions import resolve_declarations
 from forkline.pooling.design.tag_clusters import TaggedTests, find_cluster_tags
 from forkline.pooling.index.score_index import MEAN_SUM
 from forkline.pooling.numerics.arithmetic import compute_critical_value
@@ -78,20 +79,51 @@ def add_per_test_shift(
     total = math.fsum(column.get_field(MEAN_SUM)[is_counted].tolist())
     count = int(column.test_counts[is_counted].sum())
     null_count = int(columns.metrics.test_counts[is_first].sum()) - count
+    sample = _select_scored_records(columns, metric, None, omits_retries=True)
+    planned = _add_unmet_placeholders(sample, columns, options)
     scores: list[float | None] = [None] * 3
-    if null_count and not isinstance(score := options.get_missing_score(metric), str):
+    score = options.get_missing_score(metric)
+    if (null_count or planned) and not isinstance(score, str):
         scores = [score] * 3
-    elif null_count and score == "unknown" and result.score_range:
+    elif (null_count or planned) and score == "unknown" and result.score_range:
         scores = [None, *result.score_range]
-    sample, shifts = _select_scored_records(columns, metric, None, omits_retries=True), {}
+    shifts = dict[float | None, float]()
     for value in dict.fromkeys(scores):
-        [totals] = yield [TotalsQuery(sample.reselect(imputed_score=value))]
-        mean = (
-            total / count if value is None else (total + value * null_count) / (count + null_count)
-        )
+        selected = planned if planned and value is not None else sample
+        [totals] = yield [TotalsQuery(selected.reselect(imputed_score=value))]
+        missing_count: float = null_count
+        if selected is planned:
+            [scored] = yield [TotalsQuery(selected)]
+            missing_count = count * (totals.worker_test_count / scored.worker_test_count - 1)
+        mean = total / count
+        if value is not None:
+            mean = (total + value * missing_count) / (count + missing_count)
         shifts[value] = totals.compute_mean() - mean
     design = replace(result.design, per_test_shift=tuple(map(shifts.__getitem__, scores)))
     return replace(result, design=design)
+
+
+def _add_unmet_placeholders(
+    sample: Sample, columns: RecordColumns, options: PoolingOptions
+) -> Sample | None:
+    """Return `sample` with the roster's unreported scores, or None if there are none.
+
+    A record with only a mean fills no slot, so the entries of its worker and trial are left out.
+    """
+    planned = columns.with_placeholders
+    if not (planned and planned.count_missing_cells):
+        return None
+    workers, trials = planned.worker_indexes, planned.trial_indexes
+    is_mean = (planned.metrics.test_counts == 0) & ~planned.is_placeholder
+    has_mean = np.where(
+        trials >= 0, np.isin(trials, trials[is_mean]), np.isin(workers, workers[is_mean])
+    )
+    if not len(rows := np.flatnonzero((planned.count_missing_cells()[0] > 0) & ~has_mean)):
+        return None
+    positions = np.union1d(sample.grouping.positions, rows)
+    selection = ScoreSelection(resolve_declarations(planned, options.branch_depth).executions)
+    grouping = Grouping.from_groups(positions, np.zeros_like(positions), selection)
+    return replace(sample, grouping=grouping)
 
 
 def _find_first_records(columns: RecordColumns) -> Array:

@@ -4,6 +4,7 @@ No interval depends on these statistics.
 """
 
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -21,6 +22,8 @@ from forkline.pooling.numerics.bounded_interval import has_outlying_rate
 from forkline.pooling.numerics.group_spread import GROUP_ROW_COUNT, measure_spread
 from forkline.pooling.numerics.key_groups import number_labels
 from forkline.pooling.queries import moment_queries as queries
+from forkline.pooling.queries.evidence_queries import Rounds
+from forkline.pooling.queries.score_queries import Grouping
 from forkline.pooling.scores.sample_sums import SampleSums, has_branch_term
 from forkline.pooling.scores.score_fit import ScoreFit
 from forkline.pooling.structure.branch_sizes import is_size_informative
@@ -110,6 +113,23 @@ def has_informative_branch_size(fit: ScoreFit) -> bool:
     return _has_informative_lineages(fit, margin) or _has_informative_branches(fit, margin)
 
 
+def has_only_uneven_weights(fits: Sequence[ScoreFit]) -> Rounds[bool]:
+    """Return whether a slice's size warning is only about the weights of forks of equal attempts.
+
+    A shared test's weight is divided among its workers. The fits differ only in imputed scores.
+    """
+    sample, factor = fits[0].sample, fits[0].details.sums.runs[0].factors[-1]
+    records = factor.records
+    if not sample.where or sample.weights or not factor.has_even_counts(records.test_counts):
+        return False
+    if any(_has_informative_branches(fit, fit.compute_min_margin(fit.interval)) for fit in fits):
+        return False
+    groups = np.arange(len(records.positions))
+    by_record = Grouping.from_groups(records.positions, groups, sample.grouping.selection)
+    [totals] = yield [queries.TotalsQuery(sample.regroup(by_record).reselect(imputed_score=0.0))]
+    return factor.has_even_counts(totals.cell_counts)
+
+
 def _has_informative_lineages(fit: ScoreFit, margin: float) -> bool:
     """Return whether siblings' sizes predict the scores, and bias their estimate."""
     terms, sums, factors = fit.details.terms, fit.details.sums, fit.details.sums.runs[0].factors
@@ -126,7 +146,17 @@ def _has_informative_lineages(fit: ScoreFit, margin: float) -> bool:
         sum_by_group(groups, row[active]) for row in (rows[queries.WEIGHT], residuals)
     )
     siblings = fit_siblings(parents, nodes, weights, totals / weights)
-    return all(siblings.is_size_predictive(_SIZE_WARNING_CONFIDENCE, x) for x in (False, True))
+    noise_variance = _get_noise_variance(fit) / max(1, int(fit.totals.cell_counts.sum()))
+    return all(
+        siblings.is_size_predictive(_SIZE_WARNING_CONFIDENCE, is_weighted, noise_variance)
+        for is_weighted in (False, True)
+    )
+
+
+def _get_noise_variance(fit: ScoreFit) -> float:
+    """Return the variance of one cell within its branch."""
+    term = fit.details.terms.factor_terms.get((0, 0))
+    return term.noise_variance / term.cell_square_sum if term else 0.0
 
 
 def _has_informative_branches(fit: ScoreFit, margin: float) -> bool:
@@ -136,10 +166,8 @@ def _has_informative_branches(fit: ScoreFit, margin: float) -> bool:
         return False
     effects = estimate_branch_effects(sums)
     sizes = fit.totals.cell_counts[effects.weights > 0].astype(np.float64)
-    term = fit.details.terms.factor_terms.get((0, 0))
-    noise_variance = term.noise_variance / term.cell_square_sum if term else 0.0
     means = effects.deviations[effects.weights > 0]
-    return is_size_informative(sizes, means, margin / fit.details.unit, noise_variance)
+    return is_size_informative(sizes, means, margin / fit.details.unit, _get_noise_variance(fit))
 
 
 def describe_branches(fit: ScoreFit) -> BranchStatistics:

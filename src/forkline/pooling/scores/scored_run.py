@@ -24,7 +24,10 @@ from forkline.pooling.queries.score_queries import (
     MissingCountsQuery,
     TagConflictsQuery,
 )
-from forkline.pooling.scores.branch_effects import has_informative_branch_size
+from forkline.pooling.scores.branch_effects import (
+    has_informative_branch_size,
+    has_only_uneven_weights,
+)
 from forkline.pooling.scores.covered_fits import CoveredFit, cover_samples
 from forkline.pooling.scores.fit_statistics import (
     FitStatistics,
@@ -306,6 +309,10 @@ def _pool_run(run: ScoredRun, cache: RoundsCache) -> Rounds[PooledRun]:
     fit, counts = covered.fit, build_empty_result(run.columns)
     statistics = compute_statistics(fit)
     warnings = _list_warnings(design, covered, statistics, imputed_fits)
+    if "informative_branch_size" in warnings and (
+        yield from has_only_uneven_weights([item.fit for item in imputed_fits or [covered]])
+    ):
+        warnings = tuple(item for item in warnings if item != "informative_branch_size")
     result = msgspec.structs.replace(
         counts,
         method=SCORE_METHOD_VERSION,

@@ -6,7 +6,11 @@ import numpy as np
 
 from forkline.pooling.numerics.arithmetic import compute_mean, sum_ordered
 from forkline.pooling.numerics.arrays import Floats
-from forkline.pooling.structure.fork_sizes import correlate_sizes, is_correlation_significant
+from forkline.pooling.structure.fork_sizes import (
+    add_noise_to_ties,
+    correlate_sizes,
+    is_correlation_significant,
+)
 
 _SLOPE_CONFIDENCE = 0.98
 # A bias of this fraction of the margin lowers the coverage of a 95% interval to 92%.
@@ -28,7 +32,7 @@ def is_size_informative(
     error = math.sqrt(noise_variance * sum_ordered(np.square(shares) / sizes))
     if abs(compute_mean(sizes, means)) <= max(_MIN_BIAS_TO_MARGIN_RATIO * margin, 2 * error):
         return False
-    correlations = correlate_sizes(np.zeros(len(sizes), np.int64), sizes, means)
-    return is_correlation_significant(
-        min(map(abs, correlations)), len(sizes) - 2, _SLOPE_CONFIDENCE
-    )
+    correlation = min(map(abs, correlate_sizes(np.zeros(len(sizes), np.int64), sizes, means)))
+    squares = sum_ordered(sizes * np.square(means - compute_mean(sizes, means)))
+    correlation = add_noise_to_ties(correlation, squares, (len(sizes) - 2) * noise_variance)
+    return is_correlation_significant(correlation, len(sizes) - 2, _SLOPE_CONFIDENCE)

@@ -22,6 +22,7 @@ _MAX_EVEN_DEVIATION = 0.1 + 1e-9
 # Among this many uneven workers, a trend that is below the noise can exceed the estimate's standard
 # error. Its test therefore has a low confidence.
 _MIN_UNEVEN_WORKER_COUNT, WEAK_TREND_CONFIDENCE = 20, 0.7
+_MIN_EXACT_CORRELATION = 1 - 1e-9
 
 
 @dataclass(frozen=True)
@@ -33,15 +34,31 @@ class SiblingFit:
     degrees_of_freedom: int
     # By uneven depth: the result of `correlate_sizes`, and its degrees of freedom.
     correlations: list[tuple[list[float], int]]
+    spreads: list[float]  # for the same depths: the weighted variance between siblings
     share: float = 1.0  # of the estimate's weight that the fitted forks have
 
-    def is_size_predictive(self, confidence: float, is_weighted: bool = False) -> bool:
-        """Apply the t test to each depth, and to all together."""
-        rows = [(pair[is_weighted], count) for pair, count in self.correlations]
+    def is_size_predictive(
+        self, confidence: float, is_weighted: bool = False, noise_variance: float = 0.0
+    ) -> bool:
+        """Apply the t test to each depth, and to all together.
+
+        `noise_variance` is the variance that the estimate would have without effects of forks.
+        """
+        rows = [
+            (add_noise_to_ties(pair[is_weighted], spread, (count - 1) * noise_variance), count)
+            for (pair, count), spread in zip(self.correlations, self.spreads, strict=True)
+        ]
         total_count = sum(count for _, count in rows)
         pooled = math.fsum(r * count for r, count in rows) / max(1, total_count)
         rows.append((pooled, total_count))
         return any(is_correlation_significant(r, count - 1, confidence) for r, count in rows)
+
+
+def add_noise_to_ties(correlation: float, spread: float, noise: float) -> float:
+    """Return `correlation`, with the residual `noise` if tied forks have left none of `spread`."""
+    if abs(correlation) < _MIN_EXACT_CORRELATION or noise <= 0:
+        return correlation
+    return correlation * math.sqrt(spread / (spread + noise))
 
 
 def is_correlation_significant(r: float, degrees_of_freedom: int, confidence: float) -> bool:
@@ -107,7 +124,7 @@ def fit_siblings(parents: Integers, nodes: Integers, weights: Floats, means: Flo
     depths = depths[nodes]
     rounding_error = 1e-9 * np.abs(means).max()
     means = means - compute_mean(weights, means)
-    variance, degrees_of_freedom, correlations = 0.0, 1, []
+    variance, degrees_of_freedom, correlations, spreads = 0.0, 1, [], []
     workers, children = (nodes, weights, means), (nodes[:0], weights[:0], means[:0])
     for depth, worker_count in reversed([*enumerate(np.bincount(depths).tolist())]):
         nodes, weights, means = children
@@ -126,8 +143,10 @@ def fit_siblings(parents: Integers, nodes: Integers, weights: Floats, means: Flo
             # Two siblings with equal means would have the correlation of their rounding errors, 1.
             pair = correlate_sizes(groups, sizes, residuals * (np.abs(residuals) > rounding_error))
             correlations.append((pair, len(groups) - len(forks)))
+            centers = (sum_by_group(groups, weights * means) / fork_weights)[groups]
+            spreads.append(compute_mean(weights, np.square(means - centers)))
         children = parents[forks], fork_weights, fork_means
-    return SiblingFit(float(fork_means[0]), variance, degrees_of_freedom, correlations)
+    return SiblingFit(float(fork_means[0]), variance, degrees_of_freedom, correlations, spreads)
 
 
 @compile_kernel
