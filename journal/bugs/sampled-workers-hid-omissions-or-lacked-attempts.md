@@ -33,6 +33,9 @@ I found no single rule that is simpler than these. Sizes alone make 40 workers l
 | The same, with 0.5% lost on each side | 33 | 150 | 29 |
 | The same, with two speculative copies on each side | 32 | 135 | 79 |
 
+On 2,000 designs chosen afterwards, the wrong passes fell from 243 to 20, and the complete comparisons whose lower bound lost over 0.05 from 416 to 68.
+Of those 20, 15 have very uneven workers, and five of those are new. The other five have more shards than the baseline, each with two workers in one trial; no fix was tried.
+
 **Cost.** The survey reads the names once if a run declares several trials with different tests. Two of the 700 complete comparisons are newly wide,
 both with eight uneven workers in the baseline. A comparison that used to be inconclusive whatever its scores no longer hides the limits below:
 one of the six passes is new.

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 import forkline
 from tests.gates.attempt_layouts import convert_to_mean
 from tests.gates.builders import build_gate, compute_interval
+from tests.gates.random_designs import ComparedDesign
 from tests.gates.worker_designs import (
     build_flat_means,
     draw_replicated_shards,
@@ -341,3 +342,9 @@ def test_lost_shards_of_a_known_suite_are_no_samples(is_shuffled, lost_count):
 def test_sampled_workers_that_share_seeds_decide_with_one_further_worker():
     runs = draw_sampled_run(1, 0.6, 33, 4), draw_sampled_run(2, 0.5, 32, 4)
     assert forkline.evaluate_gate(*runs, at_least=0, allow_different_tests=True).decision == "pass"
+
+
+def test_replicas_within_shared_seeds_show_omitted_failures():
+    design = ComparedDesign(0, (31, 32), 80, "divided", 80, 1, 8, True, "shared", "scores", False)
+    runs = omit_failures(design.draw_run(0, 0.48)), design.draw_run(1, 0.5)
+    assert design.evaluate_gate(*runs).decision != "pass"

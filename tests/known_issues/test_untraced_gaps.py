@@ -8,6 +8,7 @@ import forkline
 from forkline.errors import ConflictError
 from tests.cli.gate_inputs import BASELINE, BETTER, WORSE, build_records
 from tests.gates.builders import gate_difference, gate_records
+from tests.gates.random_designs import ComparedDesign
 from tests.gates.worker_designs import omit_failures
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 
@@ -85,4 +86,12 @@ def test_very_uneven_samples_hide_no_omitted_failures(has_trigger):
     sizes = [20, 380] * 6 if has_trigger else [200] * 12
     runs = omit_failures(draw_run(0, 0.45, sizes)), draw_run(1, 0.5, sizes)
     report = forkline.evaluate_gate(*runs, at_least=0, allow_different_tests=True)
+    assert_correct(report.decision != "pass", report.gate_interval)
+
+
+@xfail_with_trigger("a test of a trial counts once, so it shows only what all its workers omit")
+def test_more_shards_with_replicas_in_one_trial_hide_no_omitted_failures(has_trigger):
+    counts = (150, 100) if has_trigger else (100, 100)
+    design = ComparedDesign(0, counts, 5, "divided", 40, 1, 8, True, "shared", "scores", False)
+    report = design.evaluate_gate(omit_failures(design.draw_run(0, 0.48)), design.draw_run(1, 0.5))
     assert_correct(report.decision != "pass", report.gate_interval)

@@ -419,7 +419,7 @@ class _RunAttempts:
         if not (other._shares_trials or other._samples_within_trials):
             return False
         # The trials of a test show no omission, so only the sizes can.
-        further_share = 1 - other._sizes.worker_count / self._sizes.worker_count
+        further_share = 1 - other._result.worker_count / self._result.worker_count
         counts = _count_tests_by_trials(self._own_tests)
         own_count = counts.total() - self._test_count
         return (
