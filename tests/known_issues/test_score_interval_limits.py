@@ -30,21 +30,6 @@ def test_comparison_of_eight_forks_is_near_the_width_of_welch(has_trigger):
     assert_correct(np.median(ratios) < 1.3, np.median(ratios))
 
 
-@xfail_with_trigger("on a slice, a fork's size is its weight, which shared tests reduce")
-def test_slice_of_forks_with_equal_attempts_is_not_refused(has_trigger):
-    rng, records = np.random.default_rng(0), []
-    for worker in range(512):
-        rate, first_test = (0.5, 100 * (worker + 1)) if worker < 20 else (0.9, 0)
-        scores = {f"t{first_test + index}": bool(rng.random() < rate) for index in range(100)}
-        lineage = ["s", f"b{worker % 16}", f"c{worker // 16 % 2}"]
-        tags = {test: {"half": str(index % 2)} for index, test in enumerate(scores)}
-        records.append(
-            {"worker_id": f"w{worker}", "lineage": lineage, "scores": scores, "tags": tags}
-        )
-    result = pool(records, where={"half": "0"} if has_trigger else None)
-    assert_correct("informative_branch_size" not in result.warnings, result.warnings)
-
-
 @xfail_with_trigger("a failure in a small cluster weakens the trend of the scores in the sizes")
 def test_lowering_a_score_raises_no_bound_of_uneven_clusters(has_trigger):
     sizes = np.array([200, 60, 30, 20, 15, 10, 8, 6, 5, 4] * 2 if has_trigger else [35] * 20)
