@@ -11,3 +11,7 @@ and options, so a rule that covers the gap also applies to that input.
 | Costs near 0.08 are refused under `--at-most 5` | A rate of 8%, with 5 meant as a percentage | Accepting the costs would pass that rate |
 
 A roster that lists tests and lineages resolves the first two, and `--score-range` the last.
+
+**A failed attempt.** With `--expected-tests`, equal workers with shared and private tests lack attempts, which also affects a trend whose run lacks one test.
+Taking such workers as complete cut the wide checks of 411 random designs from 272 to 233. But `test_workers_that_omit_the_same_failures_gain_nothing` has
+those very records, and its lower bound rose from under 0.55 to 0.98. `--expected-worker-tests` tells the two apart.
