@@ -23,6 +23,6 @@
 
 **Cost.** The sound rows. `score_range` or per-test scores avoid it.
 
-**Open.** Additive worker effects that are as large as a worker's standard error also hide the skewness. Costs of 90% shared tests then miss in 6.5% to 9% of 200 runs, as in 0.5.0. Covering them would double the width of all unbounded means with shared tests and effects.
+**Open.** Additive worker effects that are as large as a worker's standard error also hide the skewness. Costs of 90% shared tests then miss in 6.5% to 9% of 200 runs, as in 0.5.0. A [later fix](worker-effects-hide-the-tail-of-shared-costs.md) covers most of them.
 
 **Tests.** `tests/pooling/test_score_units.py`, and `tests/known_issues/test_mean_model_limits.py` for what is open.

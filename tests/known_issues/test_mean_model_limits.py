@@ -1,20 +1,23 @@
 """Designs that violate the assumptions of the method for means."""
 
-import numpy as np
+import pytest
 from scipy import stats
 
+from calibration.designs import vary_stddev
+from calibration.random_designs import draw_design
 from calibration.scenarios import SCENARIOS
 from calibration.score_units import UnitDesign, measure_case
+from calibration.score_units import draw_design as draw_unit_design
+from calibration.shared_costs import SharedCosts, measure_design
 from calibration.trials import measure_scenario
-from forkline import pool
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 from tests.pooling.means.coverage import (
     MIN_COVERAGE,
     TRIAL_COUNT,
     draw_broken_forks,
     measure_mean_coverage,
-    summarize_rows,
 )
+from tests.pooling.test_score_units import TOLERANCE, measure_narrowing
 
 
 @xfail_with_trigger("evidence IDs are assumed to be complete, and weak sharing does not show")
@@ -44,11 +47,31 @@ def test_one_mean_of_very_skewed_costs_with_an_offset_is_covered(has_trigger):
     assert_correct(miss_count <= stats.binom.isf(0.001, 600, 0.035), miss_count)
 
 
-@xfail_with_trigger("additive worker effects hide the skewness of the shared tests")
-def test_costs_of_shared_tests_with_worker_effects_are_covered(has_trigger):
-    rng, miss_count = np.random.default_rng(0), 0
-    for _ in range(400):
-        costs = rng.lognormal(0, 1.5, 50) + rng.normal(10, 0.5 * has_trigger, (32, 1))
-        miss_count += pool(summarize_rows(costs, 50)).interval.upper < 10 + np.exp(1.5**2 / 2)
+@xfail_with_trigger("noise and additive effects together hide the skewness of common tests")
+def test_noisy_costs_of_common_tests_with_worker_effects_are_covered(has_trigger):
+    design = SharedCosts(1.5, 100, 70, 0, 25, added_stddev=1.0 * has_trigger, noise_share=0.02)
 
-    assert_correct(miss_count <= stats.binom.isf(0.001, 400, 0.035), miss_count)
+    miss_count = max(measure_design(design, 1500, seed=0)[:2])
+
+    assert_correct(miss_count <= stats.binom.isf(0.05, 1500, 0.035), miss_count)
+
+
+@xfail_with_trigger("a worker's own scale hides the skewness of shared tests")
+def test_skewed_scores_of_shared_tests_in_unequal_scales_are_covered(has_trigger):
+    scenario, _ = draw_design(20300)
+    if not has_trigger:
+        scenario.workers = vary_stddev(scenario.workers, 1)
+
+    [measurement] = measure_scenario(scenario, 1500, seed=0)
+
+    assert_correct(measurement.coverage >= 1 - 0.035 - 0.025, measurement)
+
+
+@xfail_with_trigger("pairing cancels more of a wider margin, and scores far from 0 have wider ones")
+@pytest.mark.parametrize("report", ["scores", "means"])
+def test_no_encoding_narrows_a_comparison(report, has_trigger):
+    seeds = [seed for seed in range(80) if draw_unit_design(seed).is_compared == has_trigger]
+
+    share = max(measure_narrowing(seed, report, is_compared=has_trigger) for seed in seeds)
+
+    assert_correct(share <= TOLERANCE, share)

@@ -9,35 +9,56 @@ from scipy import stats
 
 from calibration.one_sided import MAX_MISS_RATE
 from calibration.score_units import UnitDesign, draw_design, measure_case
+from calibration.shared_costs import SharedCosts, measure_design
 from forkline import Record, pool
 from tests.pooling.means.builders import list_ids
 from tests.pooling.means.coverage import summarize_rows
+
+TOLERANCE = 1e-4  # of a width
 
 
 def assert_rare_misses(miss_count, run_count):
     assert miss_count <= stats.binom.isf(0.001, run_count, MAX_MISS_RATE)
 
 
-@pytest.mark.parametrize("report", ["scores", "means"])
-@pytest.mark.parametrize("seed", range(20))
-def test_each_encoding_contains_the_interval_that_no_encoding_changes(seed, report):
-    """Far below 0, no rule reads the origin. Other encodings then miss at most as often."""
+def measure_narrowing(seed, report, *, is_compared):
+    """Return by what share of the width an encoding can narrow a bound of the design of `seed`.
+
+    Far below 0, no rule reads the origin. Encodings that contain that interval miss less often.
+    """
     rng, design = np.random.default_rng(seed), draw_design(seed)
     design = replace(design, kind="grades") if design.kind == "passes" else design
-    runs = design.draw_runs(rng)
+    runs = design.draw_runs(rng)[: 1 + is_compared]
+    design = replace(design, is_compared=is_compared)
     lower, upper = design.compute_bounds(runs, report, 1.0, -1e4)
-    tolerance = 1e-4 * (upper - lower)
-    # One run's wider margin also changes what pairing cancels of the other's.
-    slack = 0.05 * (upper - lower) if design.is_compared else tolerance
-
+    distances = []
     for sign in 1, -1:
         factor = sign * 10 ** rng.uniform(-3, 3)
         bounds = design.compute_bounds(runs, report, factor, -1e4 * abs(factor))
-        assert bounds == pytest.approx((lower, upper), abs=tolerance)
+        assert bounds == pytest.approx((lower, upper), abs=TOLERANCE * (upper - lower))
         for offset in 0, rng.normal(), 10:
             bounds = design.compute_bounds(runs, report, factor, offset * abs(factor))
-            assert bounds[0] <= lower + slack
-            assert bounds[1] >= upper - slack
+            distances += [bounds[0] - lower, upper - bounds[1]]
+    return max(distances) / (upper - lower)
+
+
+@pytest.mark.parametrize(
+    ("report", "seed"),
+    [("means", seed) for seed in range(80)]
+    + [("scores", seed) for seed in range(80) if not draw_design(seed).is_compared],
+)
+def test_each_encoding_contains_the_interval_that_no_encoding_changes(seed, report):
+    assert measure_narrowing(seed, report, is_compared=False) <= TOLERANCE
+
+
+@pytest.mark.parametrize(
+    ("report", "seed"),
+    [("means", seed) for seed in range(80) if draw_design(seed).is_compared]
+    + [("scores", seed) for seed in range(20) if draw_design(seed).is_compared],
+)
+def test_no_encoding_narrows_a_comparison_much(seed, report):
+    """`known_issues` requires containment, at 80 seeds. Scores exceed this bound at some."""
+    assert measure_narrowing(seed, report, is_compared=True) <= 0.05
 
 
 @pytest.mark.parametrize("report", ["scores", "means"])
@@ -126,6 +147,45 @@ def test_jitter_between_workers_does_not_remove_the_allowance_for_a_tail(sign, o
         miss_count += bound < math.exp(1.4 * 1.4 / 2)
 
     assert_rare_misses(miss_count, 250)
+
+
+def test_costs_of_shared_tests_with_worker_effects_are_covered():
+    rng, miss_count = np.random.default_rng(0), 0
+    for _ in range(400):
+        costs = rng.lognormal(0, 1.5, 50) + rng.normal(10, 0.5, (32, 1))
+        miss_count += pool(summarize_rows(costs, 50)).interval.upper < 10 + np.exp(1.5**2 / 2)
+
+    assert_rare_misses(miss_count, 400)
+
+
+@pytest.mark.parametrize(
+    "design",
+    [
+        SharedCosts(1.5, 24, 60, 0, added_stddev=0.8, jitter_stddev=0.1),
+        SharedCosts(1.5, 48, 36, 4, offset=10, added_stddev=1.2),
+    ],
+    ids=str,
+)
+def test_worker_effects_do_not_hide_the_tail_of_shared_costs(design):
+    assert_rare_misses(max(measure_design(design, 400, seed=0)[:2]), 400)
+
+
+@pytest.mark.parametrize("noise_share", [0.0, 0.3])
+def test_worker_effects_give_normal_scores_no_tail(noise_share):
+    design = SharedCosts(0, 48, 36, 4, added_stddev=0.15, noise_share=noise_share)
+
+    assert measure_design(design, 30, seed=0)[2] < 1.15 * 2 * 1.96 * math.sqrt(36) / 40
+
+
+@pytest.mark.parametrize(("variance", "precision"), [(0.15**2, None), (None, 700.0)])
+def test_stated_variance_of_shared_tests_with_worker_effects_has_no_tail(variance, precision):
+    precision = precision or 60 / variance
+    effects = np.random.default_rng(0).normal(0, precision**-0.5, 32)
+    fields = {"precision": precision, "sample_count": 60, "evidence": list_ids("t", 60)}
+
+    result = pool(fields | {"worker_id": f"w{n}", "estimate": x} for n, x in enumerate(effects))
+
+    assert result.interval.upper - result.estimate < 1.1 * 1.96 * precision**-0.5
 
 
 @pytest.mark.parametrize(

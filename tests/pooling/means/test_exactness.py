@@ -12,15 +12,38 @@ import numpy as np
 
 import forkline
 from forkline.results import METHOD_VERSION
-from tests.pooling.means.builders import build_record
+from tests.pooling.means.builders import RecordDict, build_record, list_ids
 
 EXPECTED_DIGESTS = {
-    "forkline/6": "769ab14eb4fee0aa12549deb9f1fa34d11c59851cbc1735777688f0443cebd06"
+    "forkline/6": "16ec7d3d6256b29402e811d72a15d98f2328d1dc7ad3725a4ae6b6a6bc79f0bc"
 }
 
 
+def draw_shared_test_records(seed: int) -> list[RecordDict]:
+    """Workers share most tests. Odd seeds have passes with nulls, and others repeated costs."""
+    draw, records = random.Random(seed).random, []
+
+    def draw_score() -> float:
+        return 1.0 * (draw() < 0.7) if seed % 2 else 1 / (0.02 + draw() * draw())
+
+    shared_scores, repeat_count = [draw_score() for _ in range(27)], 1 if seed % 2 else 1 + seed % 3
+    for index in range(6 + 3 * seed):
+        scores = shared_scores + [draw_score() for _ in range(3)]
+        tests = list_ids("shared", 27) + list_ids(f"w{index}", 3)
+        fields = {"worker_id": f"w{index}", "lineage": ["root", str(index % 5)]}
+        if seed % 2 and index % 4 == 0:
+            nulls = {tests[int(30 * draw())]: None, tests[-1]: None}
+            records.append(fields | {"scores": dict(zip(tests, scores, strict=True)) | nulls})
+            continue
+        effect = 0.0 if seed % 2 else draw() * (seed % 4)
+        scores = [score + effect for score in scores] * repeat_count
+        evidence = tests if seed % 4 == 0 else {"test_case": tests}
+        records.append(forkline.Record.from_scores(scores, evidence, **fields).to_dict())
+    return records
+
+
 def compute_results_digest() -> str:
-    """Hash the results of 40 varied runs, built with exactly rounded arithmetic only."""
+    """Hash the results of varied runs, built with exactly rounded arithmetic only."""
     draw, digest = random.Random(0).random, hashlib.sha256()
     for run in range(40):
         records = []
@@ -50,6 +73,10 @@ def compute_results_digest() -> str:
         scores = {f"t{index}-{n}": [draw() for _ in range(1 + n % 3)] for n in range(20)}
         records.append({"worker_id": f"scored{index}", "scores": scores})
     digest.update(msgspec.json.encode(forkline.pool(records)))
+    for run in range(12):
+        records = draw_shared_test_records(run)
+        options = {"missing_score": ["unknown", "random", 0.0][run // 2 % 3]} if run % 2 else {}
+        digest.update(msgspec.json.encode(forkline.pool(records, **options)))
     return digest.hexdigest()
 
 

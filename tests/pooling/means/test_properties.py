@@ -196,15 +196,24 @@ def test_result_follows_a_shift_and_scale(
         for r in records
     ]
 
-    assume(all(min(r["estimate"] for r in run) < 0 for run in (records, transformed)))
-
     original, result = forkline.pool(records), forkline.pool(transformed)
 
     bounds = sorted(
         bound / scale - shift for bound in (result.interval.lower, result.interval.upper)
     )
     # Positive scores allow for an unseen zero, and negative ones near 0 may be negated costs.
-    if offset == -500:
-        assert bounds == pytest.approx([original.interval.lower, original.interval.upper], abs=1e-7)
+    # Far below 0, neither applies.
+    far = forkline.pool(r | {"estimate": r["estimate"] - 1e4} for r in records).interval
+    expected = [far.lower + 1e4, far.upper + 1e4]
+    for run, actual in (
+        (records, [original.interval.lower, original.interval.upper]),
+        (transformed, bounds),
+    ):
+        estimates = [r["estimate"] for r in run]
+        is_far = max(estimates) < -100 * (abs(scale) if run is transformed else 1)
+        if is_far or min(estimates) < 0 < max(estimates):
+            assert actual == pytest.approx(expected, abs=1e-7)
+        assert actual[0] <= expected[0] + 1e-7
+        assert actual[1] >= expected[1] - 1e-7
     assert result.estimate / scale - shift == pytest.approx(original.estimate, abs=1e-8)
     assert result.disagreement.q == pytest.approx(original.disagreement.q, rel=1e-6)

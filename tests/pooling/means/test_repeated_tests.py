@@ -5,6 +5,7 @@ import pytest
 from scipy import stats
 
 import forkline
+from calibration.shared_costs import SharedCosts, generate_fits
 from tests.pooling.means.builders import (
     Z_95,
     RecordDict,
@@ -63,6 +64,29 @@ def test_margin_is_at_least_that_of_the_shared_tests(
     result = forkline.pool(map(flatten_evidence if is_flat else dict, records))
 
     assert get_half_width(result) > 0.85 * Z_95 * means.std() * np.sqrt(shared_count) / 40
+
+
+@pytest.mark.parametrize("is_flat", [False, True])
+@pytest.mark.parametrize("sign", [1, -1])
+@pytest.mark.parametrize("seed", range(4))
+def test_outlier_among_the_shared_tests_does_not_hide_their_repeats(
+    seed: int, sign: int, is_flat: bool
+) -> None:
+    costs = np.random.default_rng(seed).lognormal(0, 1.2, (16, 60))
+    costs[0, 0] = 200
+    records = build_run(sign * costs, 54, observation_count=600 * is_flat)
+
+    interval = forkline.pool(map(flatten_evidence if is_flat else dict, records)).interval
+
+    assert interval.lower < sign * np.exp(1.2**2 / 2) < interval.upper
+
+
+def test_skewed_costs_with_the_precision_of_their_tests_show_that_it_holds() -> None:
+    design = SharedCosts(1.0, 128, 36, 4, repeat_count=10, has_test_precisions=True)
+
+    fits = generate_fits(design, 20, seed=0)
+
+    assert np.median([(fit.design.variances / fit.units.variances).mean() for fit in fits]) < 2
 
 
 def test_examples_do_not_hide_the_repeats_of_a_flat_list() -> None:

@@ -87,6 +87,7 @@ class Fit:
     leveled: Moments  # the weights of the three kinds of effects; usually `moments`
     agreement: Agreement  # its `total_variance` is at least `flat_variance`
     flat_variance: float  # see `bound_flat_variance`
+    test_counts: Floats  # of each unit; see `RepeatedMeans.count_tests`
     score_variance: float  # of the score of one test, averaged with the weights
     degrees_of_freedom: float  # of `agreement.total_variance`
     relevance: float  # of the effects; below 1 if one branch has all but a few samples
@@ -143,6 +144,7 @@ class _Setup(NamedTuple):
     shard_shares: Floats
     initial_discounts: Floats
     even_discounts: list[Floats]  # see `list_even_discounts`
+    test_counts: Floats
     test_variances: Floats  # of the mean of one test's repeats
 
 
@@ -249,6 +251,7 @@ def _fit_units(
         shares,
         initial_discounts,
         even_discounts,
+        test_counts,
         np.where(test_counts < units.sample_counts, bounded * test_counts, score_variances.used),
     )
     weights = choose_weights(units, variances, discounts)
@@ -332,6 +335,7 @@ def _fit_weights(
         leveled=leveled,
         agreement=agreement,
         flat_variance=flat_variance,
+        test_counts=setup.test_counts,
         score_variance=score_variance,
         degrees_of_freedom=degrees_of_freedom,
         relevance=relevance if branch_effect else 1.0,

@@ -17,6 +17,7 @@ from forkline.pooling.means.score_model import NamedModel, sum_squared_deviation
 from forkline.pooling.means.undeclared import count_spread_degrees_of_freedom, measure_spread
 from forkline.pooling.means.units import Units
 from forkline.pooling.means.views import MIN_SAMPLE_ID_COUNT, MIN_TEST_FRACTION
+from forkline.pooling.means.weighting import standardize_values
 from forkline.pooling.numerics.arithmetic import (
     compute_chi_squared_ratio,
     compute_mean,
@@ -31,6 +32,10 @@ _SPREAD_ERROR_RATE = 0.15  # of the upper bound on the expected spread
 _MIN_SPREAD_FRACTION = 1e-6  # A smaller fraction of the units' variance is rounding error.
 # A precision of samples may be smoothed with these passes and failures, and rounded by this factor.
 _MAX_PSEUDO_COUNT, _MAX_ROUNDING_RATIO = 2, 1.25
+_MIN_TAIL_UNIT_COUNT = 2.5
+# A correlation and a skewness count above these scores, and in full from 1 above them.
+_MIN_TAIL_T_SCORE, _MIN_TAIL_Z_SCORE = 2, 3
+_MIN_PLAUSIBLE_SPREAD = 0.5  # as a share of the expected spread
 _MIN_REPEAT_RATIO = 1.5  # of the samples to the tests
 _MIN_CORE_SHARE = 0.8  # All units hold this share of the frequent IDs, if those are common tests.
 _ROUNDING_STEPS, _MAX_CHANCE_MATCH_RATE = (1e-2, 1e-3, 1e-4, 1e-5, 1e-6), 0.1
@@ -149,7 +154,43 @@ class RepeatedMeans:
             self.columns, self.units, variances[1] / high, moments
         )
         spread /= compute_chi_squared_ratio(_SPREAD_ERROR_RATE, degrees_of_freedom)
-        return min(1.0, max(0.0, (spread - low) / (high - low)))
+        fraction = (spread - low) / (high - low)
+        if not self.scale.bounds and _shares_some_tests(moments.weights, variances[0], low):
+            ratio, weight = _estimate_tail_ratio(self.units.estimates, variances[0], moments)
+            fraction = max(fraction, weight * min(1.0, (ratio - 1) / (totals[1] / totals[0] - 1)))
+            # If even the lower variances are far too high for the spread, shared tests cause them.
+            fraction = max(fraction, 1 - spread / low / _MIN_PLAUSIBLE_SPREAD)
+        return min(1.0, max(0.0, fraction))
+
+
+def _shares_some_tests(weights: Floats, variances: Floats, expected_spread: float) -> bool:
+    """Return whether `expected_spread` is between those of equal and of disjoint tests."""
+    disjoint_spread = sum_ordered(weights * (1 - weights) * variances)
+    return _MIN_SPREAD_FRACTION < expected_spread / disjoint_spread < 1 - _MIN_SPREAD_FRACTION
+
+
+def _estimate_tail_ratio(
+    estimates: Floats, variances: Floats, moments: Moments
+) -> tuple[float, float]:
+    """Return by what factor skewed scores show `variances` to be too low, and its weight.
+
+    An outlier among the shared tests raises every variance, but not the spread of the `estimates`.
+    An outlier in one unit that moves its estimate by d raises its true variance by d * d, whatever
+    the shared tests are. So the third moment of the estimates is their covariance with the true
+    variances. The weight rises with the significance of either of these two.
+    """
+    weights = moments.weights
+    unit_count = 1 / sum_ordered(np.square(weights))
+    if unit_count < _MIN_TAIL_UNIT_COUNT or np.ptp(variances) <= 1e-9 * variances.max():
+        return 1.0, 0.0
+    x, y = (standardize_values(values, weights) for values in (estimates, variances))
+    skewness, correlation = (abs(compute_mean(weights, x * z)) for z in (x * x, y))
+    t_score = correlation * math.sqrt((unit_count - 2) / max(1e-9, 1 - correlation * correlation))
+    z_score = skewness * math.sqrt((unit_count + 1) * (unit_count + 3) / 6 / (unit_count - 2))
+    stddev, variance_stddev = (compute_mean(weights, z) for z in (x * estimates, y * variances))
+    ratio = skewness * stddev * stddev / variance_stddev / max(1e-9, correlation)
+    weight = min(1.0, max(0.0, t_score - _MIN_TAIL_T_SCORE, z_score - _MIN_TAIL_Z_SCORE))
+    return ratio * unit_count / (unit_count - 2), weight
 
 
 def _count_shared_tests(view: View, sample_counts: Array) -> Rounds[Floats]:

@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from forkline.pooling.means.fit import Fit
+from forkline.pooling.means.score_model import are_stated_variances
 from forkline.pooling.means.weighting import standardize_values
 from forkline.pooling.numerics.arithmetic import (
     compute_chi_squared_ratio,
@@ -30,7 +31,9 @@ _MIN_TAIL_COUNT, _FULL_TAIL_COUNT = 5, 10
 # Tests explain the units' spread up to this quantile. The minimum share prevents a division by 0.
 _SPREAD_CONFIDENCE, _MIN_TEST_SHARE = 0.9, 1e-6
 _MAX_JITTER_SHARE = 0.25  # of a unit's variance
-_MAX_STATED_DIGIT_COUNT, _MAX_ROUNDED_DIGIT_COUNT, _DIGIT_TOLERANCE = 3, 6, 1e-9
+_MAX_OWN_VARIATION = 0.5  # Noise with an eighth of the variance causes about this much.
+_AMPLE_OWN_TEST_RATIO = 2  # of the tests in which units differ to the independent ones
+_NORMAL_OUTLIER_SQUARE = 4  # the third moment of the squares of normal scores over the second
 
 
 class InferredRange(NamedTuple):
@@ -81,11 +84,43 @@ def compute_tail_growth(fit: Fit, tail_sign: float, count: float) -> float:
     that side. One or two units show none, so their scores may be costs with any sign and offset.
     """
     if not shows_skewness(fit):
-        return 0.0 if _has_stated_variances(fit) else _UNKNOWN_TAIL_GROWTH / math.sqrt(count)
+        is_stated = are_stated_variances(fit.score_variances.used, fit.units.estimates)
+        return 0.0 if is_stated else _UNKNOWN_TAIL_GROWTH / math.sqrt(count)
+    measured = _estimate_tail_growth(fit, tail_sign, count, 1.0)
+    hidden = min(_UNKNOWN_TAIL_GROWTH / math.sqrt(count), bound_tail_growth(fit, tail_sign, count))
     # Units that differ by a slight jitter show no more of their shared tests than clones do.
     similarity = 1 - fit.agreement.spread / fit.agreement.mean_variance / _MAX_JITTER_SHARE
-    hidden = min(_UNKNOWN_TAIL_GROWTH / math.sqrt(count), bound_tail_growth(fit, tail_sign, count))
-    return max(similarity * hidden, _estimate_tail_growth(fit, tail_sign, count, 1.0))
+    # Effects raise the spread of the estimates, but not that of the variances.
+    variation, outlier_square = _measure_variance_spread(fit)
+    scarcity = max(0.0, 1 - _count_own_tests(fit) / count / _AMPLE_OWN_TEST_RATIO)
+    similarity = max(0.0, similarity, scarcity * (1 - variation / _MAX_OWN_VARIATION))
+    # Without shared tests, effects that hide the skewness also dominate the margin.
+    own_variance = sum_ordered(np.square(fit.moments.weights) * fit.design.variances)
+    shared_share = max(0.0, 1 - own_variance / fit.moments.variance)
+    outlier_growth = max(0.0, outlier_square - _NORMAL_OUTLIER_SQUARE) / math.sqrt(count)
+    room = max(0.0, hidden - measured)
+    return measured + min(room, similarity * room + shared_share * min(room, outlier_growth))
+
+
+def _measure_variance_spread(fit: Fit) -> tuple[float, float]:
+    """Return how much the units' variances differ, and the outliers that their skewness implies.
+
+    The first value is their relative variance times the tests of a unit. The second is about the
+    squared z score of a test that only one unit has.
+    """
+    weights, variances = fit.moments.weights, fit.score_variances.observed
+    deviations = variances / (compute_mean(weights, variances) or 1.0)
+    deviations -= compute_mean(weights, deviations)
+    squares, test_count = np.square(deviations), compute_mean(weights, fit.test_counts)
+    if not (second := compute_mean(weights, squares)):
+        return 0.0, 0.0
+    third = compute_mean(weights, squares * deviations)
+    return test_count * second, test_count * third / second
+
+
+def _count_own_tests(fit: Fit) -> float:
+    """Return about the number of tests in which the units differ."""
+    return (1 - fit.moments.variance / fit.agreement.mean_variance) * sum_ordered(fit.test_counts)
 
 
 def bound_tail_growth(fit: Fit, tail_sign: float, count: float) -> float:
@@ -107,9 +142,8 @@ def _estimate_tail_growth(fit: Fit, tail_sign: float, count: float, test_share: 
     error = _SKEWNESS_ERROR / math.sqrt(test_share * (_count_distinct_units(fit) - 2))
     skewness = max(0.0, max(skewness, skewness / test_share) + (error - _IGNORED_SKEWNESS))
     # A small sample that lacks its tail understates a large skewness most.
-    # The skewness is that of the samples in which the units differ.
-    own_share = 1 - fit.moments.variance / fit.agreement.mean_variance
-    sample_count = max(count, own_share * sum_ordered(fit.units.sample_counts))
+    # The skewness is that of the tests in which the units differ.
+    sample_count = max(count, _count_own_tests(fit))
     factor = 1 + _SMALL_SAMPLE_FACTOR * skewness / math.sqrt(sample_count)
     deficit = max(0.0, 1 / sample_count - 1 / _AMPLE_SAMPLE_COUNT)
     factor += _SAMPLE_DEFICIT_FACTOR * skewness * skewness * deficit
@@ -130,25 +164,6 @@ def shows_skewness(fit: Fit) -> bool:
 def compute_tail_weight(count: float) -> float:
     """Return the weight of `compute_tail_growth` for `count` scores of an unknown origin."""
     return min(1.0, max(0.0, (count - _MIN_TAIL_COUNT) / (_FULL_TAIL_COUNT - _MIN_TAIL_COUNT)))
-
-
-def _has_stated_variances(fit: Fit) -> bool:
-    """Return whether each unit's variance or its root has too few digits for an estimate.
-
-    An estimated deviation may be rounded to two or three digits, but so is its mean then.
-    """
-    rows = np.unique(np.c_[fit.score_variances.used, fit.units.estimates], axis=0)
-    for variance, estimate in rows.tolist():
-        is_rounded = _has_digits(estimate, _MAX_ROUNDED_DIGIT_COUNT)
-        digit_count = 1 if is_rounded else _MAX_STATED_DIGIT_COUNT
-        if not any(_has_digits(x, digit_count) for x in (variance, math.sqrt(variance))):
-            return False
-    return True
-
-
-def _has_digits(value: float, digit_count: int) -> bool:
-    """Return whether `value` has at most `digit_count` significant decimal digits."""
-    return abs(float(f"{value:.{digit_count - 1}e}") - value) <= _DIGIT_TOLERANCE * abs(value)
 
 
 def _count_distinct_units(fit: Fit) -> float:

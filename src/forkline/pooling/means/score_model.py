@@ -25,6 +25,7 @@ _TWO_VALUE_STEP, _MAX_TWO_VALUE_STEPS, _TWO_VALUE_TOLERANCE = 0.5, 2000, 1e-7
 _MIN_TWO_VALUE_SAMPLE_COUNT, _MAX_RARE_SCORE_COUNT = 3, 5000
 # A guard against a variance of 0 is at most this share of any measured variance.
 _MAX_GUARD_SHARE = 0.1
+_MAX_STATED_DIGIT_COUNT, _MAX_ROUNDED_DIGIT_COUNT, _DIGIT_TOLERANCE = 3, 6, 1e-9
 
 
 @dataclass(frozen=True)
@@ -264,12 +265,43 @@ def count_degrees_of_freedom(
     if variances.is_placeholder.any():
         return max(1.0, sample_count - 1)
     counts = units.sample_counts
-    is_constant = np.ptp(variances.used) <= 1e-9 * variances.used.max()
-    if counts.max() < 2 or (is_constant and np.ptp(units.estimates) > 0):
+    if counts.max() < 2 or _is_known_variance(units, variances.used):
         return math.inf
     # Each score of a record of n gives (n - 1) / n degrees of freedom.
     fractions = np.where(counts >= 2, (counts - 1) / counts, 1.0)
     return max(1.0, sample_count * compute_mean(weights, fractions))
+
+
+def _is_known_variance(units: Units, variances: Floats) -> bool:
+    """Return whether units with different estimates report one variance that is no estimate.
+
+    Units that add a constant each to the scores of the same tests also estimate one variance.
+    """
+    if np.ptp(variances) > 1e-9 * variances.max() or not np.ptp(units.estimates):
+        return False
+    if np.ptp(units.test_sets[units.rows]):
+        return True
+    values = variances[0], math.sqrt(variances[0]), 1 / units.variances[0]
+    return any(_has_digits(x, _MAX_STATED_DIGIT_COUNT) for x in values)
+
+
+def are_stated_variances(variances: Floats, estimates: Floats) -> bool:
+    """Return whether each unit's variance or its root has too few digits for an estimate.
+
+    An estimated deviation may be rounded to two or three digits, but so is its mean then.
+    """
+    rows = np.unique(np.c_[variances, estimates], axis=0)
+    for variance, estimate in rows.tolist():
+        is_rounded = _has_digits(estimate, _MAX_ROUNDED_DIGIT_COUNT)
+        digit_count = 1 if is_rounded else _MAX_STATED_DIGIT_COUNT
+        if not any(_has_digits(x, digit_count) for x in (variance, math.sqrt(variance))):
+            return False
+    return True
+
+
+def _has_digits(value: float, digit_count: int) -> bool:
+    """Return whether `value` has at most `digit_count` significant decimal digits."""
+    return abs(float(f"{value:.{digit_count - 1}e}") - value) <= _DIGIT_TOLERANCE * abs(value)
 
 
 def estimate_variance_slope(units: Units, variances: ScoreVariances, weights: Floats) -> float:
