@@ -28,4 +28,4 @@ A has a record that C lacks, both disks are full, and B is down (`tests/known_is
 2. B has not. If the read includes it, a later one from B and C omits it, unless one of those has stored something since.
 
 So the read must write to C's disk, or refuse. Storing only that the record exists, there or in etcd, would fail the later read, with one node down. Ballast
-cannot cover the copy, since C may lag by any amount.
+cannot cover the copy, since C may lag by any amount. With B up, [no copy is needed](full-disks-blocked-reads-with-all-nodes-up.md).

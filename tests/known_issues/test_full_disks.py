@@ -1,12 +1,9 @@
 """Reads on disks that another program has filled to the last byte."""
 
-import asyncio
-
 import pytest
 
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 from tests.simulator.cluster import RESERVED_DISK_BYTES
-from tests.simulator.rolling_replacement import drop_messages
 from tests.simulator.steps import RUN_ID, call_ingress, create_run, submit_records
 from tests.simulator.unchecked_steps import (
     get_outcome,
@@ -33,24 +30,6 @@ def test_acknowledged_records_are_read_from_a_majority_of_full_disks(read_run, h
         for machine in first, third:
             machine.file_system.free_bytes = 0 if has_trigger else RESERVED_DISK_BYTES // 2
         cluster.network.blockages.clear()
-        outcome = await get_outcome(read_run(first))
-        assert_correct(outcome == "ok", outcome)
-
-    simulate(steps)
-
-
-@xfail_with_trigger("a read must copy unacknowledged records too, although all nodes are running")
-@pytest.mark.parametrize("read_run", [get_result, select_export])
-def test_open_run_is_read_after_full_disks_have_refused_a_submission(read_run, has_trigger):
-    async def steps(cluster):
-        first, *others = cluster.machines
-        await create_run(first)
-        await submit_records(first, [0])
-        await asyncio.sleep(1)
-        for machine in others:
-            machine.file_system.free_bytes = 0 if has_trigger else RESERVED_DISK_BYTES // 2
-        assert (await get_outcome(submit_records(first, [1]))).startswith("storage_full")
-        drop_messages(cluster, others[0], "ListBatches")  # the read's majority must include `first`
         outcome = await get_outcome(read_run(first))
         assert_correct(outcome == "ok", outcome)
 

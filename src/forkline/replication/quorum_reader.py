@@ -1,10 +1,12 @@
 """Agreeing on a stream's content: the quorum read, and the fence that ends a stream."""
 
+import functools
+import itertools
 from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from forkline.errors import UnavailableError
+from forkline.errors import StorageFullError, UnavailableError
 from forkline.metadata.model import Run, Stream
 from forkline.replication.quorum import Epochs, Quorums
 from forkline.replication.reducers import Selection, get_roster
@@ -15,12 +17,16 @@ from forkline.replication.replica_messages import (
     ListingBeforeFence,
     StoreBatches,
 )
+from forkline.replication.witness.homes import Voters
 from forkline.storage.batch_sets import (
     BatchSet,
+    intersect_batches,
     omit_unfinished_transactions,
     subtract_batches,
     unite_batches,
 )
+
+OPTIONAL_LISTING_SECONDS = 1.0
 
 
 class StaleStreamError(UnavailableError):
@@ -54,19 +60,24 @@ async def select_by_quorum(
     acknowledged. If `stream` is open, only unfenced replicas count: a fenced one may already have
     given the seal a listing without the union.
 
+    If full disks refuse the union, this returns the batches that a majority already holds. Those
+    include every acknowledged or selected batch, but only the listings of all replicas show them.
+
     Raises:
         StaleStreamError: `stream` is no longer in the given state, or its run has other streams.
     """
     listings = await quorums.gather(stream, ListBatches(stream), Listing, timeout_seconds)
-    batch_sets = _get_batch_sets(stream, listings)
-    union = omit_unfinished_transactions(unite_batches(batch_sets.values()))
-    holders = {
-        node: listing
-        for node, listing in listings.items()
-        if not subtract_batches(union, batch_sets[node])
-    }
+    union = omit_unfinished_transactions(unite_batches(_get_batch_sets(stream, listings).values()))
+    holders = _filter_holders(stream, listings, union)
     request = StoreBatches(stream, union, sources=(*holders, *listings))
-    holders = await quorums.gather(stream, request, Listing, timeout_seconds, known_replies=holders)
+    try:
+        holders = await quorums.gather(
+            stream, request, Listing, timeout_seconds, known_replies=holders
+        )
+    except StorageFullError as error:
+        listings = await _list_all_replicas(quorums, stream, error)
+        union = _select_majority_batches(stream, listings)
+        holders = _filter_holders(stream, listings, union)
     # Every majority after an accepted loss has a replica that knows of it. `stream` may be older.
     losses = Epochs(stream.accepted_losses)
     for listing in listings.values():
@@ -87,11 +98,34 @@ async def select_before_fence(
         return select_final(run, stream)
     request = ListBeforeFence(stream)
     listings = await quorums.gather(stream, request, ListingBeforeFence, timeout_seconds)
-    common, *others = (listing.batches for listing in listings.values())
-    for batches in others:
-        common = subtract_batches(common, subtract_batches(common, batches))
+    common = functools.reduce(intersect_batches, (item.batches for item in listings.values()))
     common = omit_unfinished_transactions(common)
     return Selection(run.run_id, run.config, stream, common, tuple(listings), get_roster(run))
+
+
+async def _list_all_replicas(
+    quorums: Quorums, stream: Stream, error: StorageFullError
+) -> dict[str, Listing]:
+    """Raise `error` unless all replicas answer a write-back of nothing, which needs no space."""
+    voters = Voters(stream.replicas, len(stream.replicas), stream.epochs)
+    request = StoreBatches(stream, {}, sources=())
+    try:
+        return await quorums.gather(voters, request, Listing, OPTIONAL_LISTING_SECONDS)
+    except UnavailableError:
+        raise error from None
+
+
+def _select_majority_batches(stream: Stream, listings: dict[str, Listing]) -> BatchSet:
+    majorities = itertools.combinations(_get_batch_sets(stream, listings).values(), stream.majority)
+    common_sets = (functools.reduce(intersect_batches, majority) for majority in majorities)
+    return omit_unfinished_transactions(unite_batches(common_sets))
+
+
+def _filter_holders(
+    stream: Stream, listings: dict[str, Listing], batches: BatchSet
+) -> dict[str, Listing]:
+    held = _get_batch_sets(stream, listings)
+    return {node: listings[node] for node in held if not subtract_batches(batches, held[node])}
 
 
 def _get_batch_sets(stream: Stream, listings: dict[str, Listing]) -> dict[str, BatchSet]:

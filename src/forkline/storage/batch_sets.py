@@ -98,6 +98,10 @@ def subtract_batches(left: BatchSet, right: BatchSet) -> BatchSet:
     return _combine_sets(left, right, lambda in_left, in_right: in_left and not in_right)
 
 
+def intersect_batches(left: BatchSet, right: BatchSet) -> BatchSet:
+    return _combine_sets(left, right, lambda in_left, in_right: in_left and in_right)
+
+
 def iterate_ranges(batches: BatchSet) -> Iterator[tuple[bytes, int, int]]:
     """Yield (origin, start, end) in ascending order."""
     for origin in sorted(batches):
