@@ -19,3 +19,6 @@ that a restored store then takes back. `Submissions.find_run` is the one lookup 
 **Cost.** None.
 
 **Test.** `tests/service/test_etcd_outages.py`.
+
+**Reads.** A review of the manual (a model) found that a read of an open run still got 503 at an ingress that had not seen the run, unless a submission came first.
+A read now uses the same recall, if all copies are equal. It first waits 0.5 s for the store. The test is `test_unseen_open_run_is_read_at_every_node`.

@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import itertools
+import json
 import math
 
 import pytest
@@ -98,6 +99,23 @@ def test_large_submission_finds_the_score_policy_of_an_unseen_run():
         assert outcome == "ok", outcome
 
     simulate(steps)
+
+
+@pytest.mark.parametrize("is_emptied", [False, True])
+def test_unseen_open_run_is_read_at_every_node(is_emptied):
+    async def steps(cluster):
+        await create_run(cluster.machines[0])
+        await submit_records(cluster.machines[0], [0, 1])
+        await asyncio.sleep(2)
+        if is_emptied:
+            cluster.replace_store(EMPTY_STORE)
+        else:
+            disconnect_store(cluster, cluster.machines)
+        await asyncio.sleep(3)
+        for machine in cluster.machines:
+            assert json.loads(await get_result(machine))["record_count"] == 2
+
+    simulate(steps, node_count=6)
 
 
 def test_unseen_run_accepts_records_while_etcd_is_empty():

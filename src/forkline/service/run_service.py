@@ -404,8 +404,8 @@ class RunService:
                 current = await self._lifecycle.read_result_run(run_id)
                 if (current.state, current.placement_version) == ("open", run.placement_version):
                     raise
-        run = require_restored(await self._lifecycle.read_result_run(run_id))
-        self._submissions.remember_run(run)
+        run = await self._lifecycle.runs.read_result_run(run_id, may_recall_open=True)
+        self._submissions.remember_run(require_restored(require_live(run)))
         if run.state == "sealing" and not needs_result:
             try:  # waiting spares a prompt seal a second attempt
                 async with limit_duration(EXPORT_SEAL_WAIT_SECONDS, "the seal"):

@@ -4,6 +4,7 @@ import asyncio
 import functools
 from collections.abc import Callable, Iterable
 from contextlib import suppress
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -128,18 +129,23 @@ class ConfirmedRuns:
         run, is_confirmed = await self.inspect_run(run_id)
         return run if is_confirmed else await self.confirm_run(run, is_read=True)
 
-    async def read_result_run(self, run_id: str) -> Run:
+    async def read_result_run(self, run_id: str, *, may_recall_open: bool = False) -> Run:
         """Like `read_run`, but a sealed run needs only its home group.
 
         Its list of late streams may therefore be incomplete.
         """
-        run, is_confirmed = await self.inspect_or_recall(run_id)
+        run, is_confirmed = await self.inspect_or_recall(run_id, may_recall_open=may_recall_open)
         if is_confirmed or _is_confirmed_final(run):
             return run
         return await self.confirm_run(run, is_read=True)
 
-    async def inspect_or_recall(self, run_id: str) -> tuple[Run, bool]:
-        """Like `inspect_run`, but find a sealed run on the disks if the store fails or is slow."""
+    async def inspect_or_recall(
+        self, run_id: str, *, may_recall_open: bool = False
+    ) -> tuple[Run, bool]:
+        """Like `inspect_run`, but find a sealed run on the disks if the store fails or is slow.
+
+        With `may_recall_open`, also find an open run whose newest value is confirmed.
+        """
         inspection = asyncio.ensure_future(self.inspect_run(run_id))
         inspection.add_done_callback(discard_outcome)
         try:
@@ -147,6 +153,11 @@ class ConfirmedRuns:
             if not inspection.done() or isinstance(inspection.exception(), UnavailableError):
                 with suppress(UnavailableError):
                     return await self._recall_run(RecallRun(run_id))
+            if may_recall_open and _needs_recall(inspection):
+                with suppress(UnavailableError, StorageFullError):
+                    run, is_confirmed = await self._recall_run(RecallOpenRun(run_id))
+                    if is_confirmed:
+                        return run, True
             return await inspection
         finally:
             inspection.cancel()
@@ -162,9 +173,7 @@ class ConfirmedRuns:
             task.add_done_callback(discard_outcome)
         try:
             await asyncio.wait([reading, recall], return_when=asyncio.FIRST_COMPLETED)
-            error = reading.exception() if reading.done() else UnavailableError("")
-            # The recall needs the nodes that an `IsolatedError` names.
-            if isinstance(error, UnavailableError) and not isinstance(error, IsolatedError):
+            if _needs_recall(reading):
                 with suppress(UnavailableError, StorageFullError):
                     return await recall
             return await reading, True
@@ -383,6 +392,12 @@ class ConfirmedRuns:
         """Let later readers do without the home group. If this fails, a reader repeats it."""
         with suppress(UnavailableError):
             await self._registry.replace_run(replace(run, is_unconfirmed=False), run)
+
+
+def _needs_recall(reading: asyncio.Future[Any]) -> bool:
+    """The recall of an open run needs the nodes that an `IsolatedError` names."""
+    error = reading.exception() if reading.done() else UnavailableError("")
+    return isinstance(error, UnavailableError) and not isinstance(error, IsolatedError)
 
 
 def _is_confirmed_final(run: Run) -> bool:
