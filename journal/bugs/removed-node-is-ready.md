@@ -11,3 +11,5 @@
 **Cost.** None for members.
 
 **Test.** `test_removed_node_is_not_ready_until_it_restarts` in `tests/reconciliation/test_readiness.py`.
+
+**Later.** The check came last, so a removed node whose replica had restarted, and then waits, reported only that its replica did not answer. It now precedes the checks of the replica's state.

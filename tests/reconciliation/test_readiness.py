@@ -225,7 +225,7 @@ def test_removed_node_is_not_ready_until_it_restarts():
         machine.start()  # as its supervisor does
         await asyncio.sleep(10)
         assert progress.list_nodes(cluster, "removed") == [machine.node_name]
-        assert await check_ready(machine) != "ok"
+        assert "was removed" in await check_ready(machine)
         await restart_with_settings([machine])
         assert await check_ready(machine) == "ok"
 
@@ -237,6 +237,7 @@ def test_only_a_forming_cluster_advises_a_recovery(layout_version):
     service = ClusterService.__new__(ClusterService)
     service._context = context = AsyncMock()
     service._quota_probe = Mock(get_value=AsyncMock(return_value=False))
+    service._removal_checks = AsyncMock()
     context.directory.nodes = {}
     context.registry.store.get_refusal = lambda: None
     context.registry.read_layout.return_value = Layout(version=layout_version), 1

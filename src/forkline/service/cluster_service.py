@@ -120,6 +120,7 @@ class ClusterService:
         self._context = context
         self._audit = StoreAudit(context)
         self._contact_checks = Coalescer(self._require_contact)
+        self._removal_checks = Coalescer(self._require_not_removed)
         self._quota_probe = CachedRead(self._is_past_quota)
 
     async def get_status(self) -> ClusterStatus:
@@ -244,7 +245,11 @@ class ClusterService:
             keeps_endpoints and await self._is_endpoint(needs_refusals=False)
         ):
             raise UnavailableError(QUOTA_MESSAGE)
-        status = await self.get_local_status()
+        try:
+            status = await self.get_local_status()
+        except UnavailableError:
+            await self._removal_checks.get(None)  # the replica of a removed node does not restart
+            raise
         if status.metadata_error:
             raise UnavailableError(
                 f"the metadata store is behind the nodes' disks; {RECOVERY_HINT}"
@@ -256,6 +261,7 @@ class ClusterService:
             raise UnavailableError(
                 f"{REFUSAL_MESSAGE} this node; see `forkline cluster status`", needs_operator=True
             )
+        await self._removal_checks.get(None)
         if not (status.has_metadata_copy or status.damaged_run_count):
             layout = await self._require_no_lost_home()
             if layout and not layout.version and await awaits_init(self._context):
@@ -332,7 +338,7 @@ class ClusterService:
         is_shared = not needs_refusals or all(statuses[name].metadata_refusal for name in names)
         return is_shared and self._context.settings.name in names[: len(names) // 2]
 
-    async def _require_contact(self, _: None) -> None:
+    async def _require_not_removed(self, _: None) -> None:
         context = self._context
         with contextlib.suppress(UnavailableError, TimeoutError):  # refreshes an old directory
             await asyncio.wait_for(
@@ -344,8 +350,10 @@ class ClusterService:
             if context.directory.nodes[context.settings.name].is_replaced:
                 raise UnavailableError("the node was replaced, and rejoins once its peers reach it")
             raise UnavailableError("the node was removed; stop it, or restart it to rejoin")
+
+    async def _require_contact(self, _: None) -> None:
         member_names = [node.name for node in self._list_nodes() if node.membership == "member"]
-        await context.liveness.require_contact(member_names)
+        await self._context.liveness.require_contact(member_names)
 
     async def _list_replacements(
         self, layout: Layout, replicas: dict[str, ReplicaStatus]
