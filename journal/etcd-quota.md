@@ -37,7 +37,7 @@ written only if a comparison that all commits share fails. Either way a batch is
 
 A deletion stores a tombstone, and a start a new epoch. Both are puts, so at the quota only a larger quota helps. A warning alone would leave that outage.
 New runs are therefore refused in the last 5% of the quota, and at least its last 1 MiB. The usage comes from etcd's `/metrics`, which has the quota in every version.
-A creation uses the last measurement and does not wait for a new one, unless that would refuse it.
+A creation uses the last measurement and does not wait for a new one, unless that would refuse it or is [over 2 s old](bugs/idle-process-ignores-the-quota.md).
 
 Three nodes, with small runs sealed until an 8 MiB quota refused them (1,189 runs):
 

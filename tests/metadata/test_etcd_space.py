@@ -80,6 +80,25 @@ def test_headroom_ends_before_writes_fail_and_returns_after_deletions(tmp_path, 
     run_on_small_etcd(tmp_path, fill_and_delete)
 
 
+def test_process_that_has_not_measured_the_usage_recently_admits_no_run(tmp_path, monkeypatch):
+    async def fill_and_require(store, urls):
+        async with connect_store(urls) as idle_store, connect_store(urls) as new_store:
+            await idle_store.require_headroom()
+            for index in itertools.count():
+                await commit_batch(store, index)
+                await store.compact()  # also updates the size that etcd reports
+                if not (await store.read_usage()).has_headroom:
+                    break
+            for other_store in idle_store, new_store:
+                with pytest.raises(MetadataQuotaError, match="new runs are refused"):
+                    await other_store.require_headroom()
+
+    monkeypatch.setattr(cached_read, "MAX_AGE_SECONDS", 0)
+    monkeypatch.setattr(cached_read, "MAX_EXPIRED_SECONDS", 0)
+    monkeypatch.setattr(etcd_space, "USAGE_WAIT_SECONDS", 30)
+    run_on_small_etcd(tmp_path, fill_and_require)
+
+
 def test_local_etcd_starts_under_an_alarm(tmp_path):
     run_on_small_etcd(tmp_path, lambda _, urls: exceed_quota(urls))
     run_on_small_etcd(tmp_path, lambda store, _: store.require_writable())

@@ -12,6 +12,7 @@ from forkline.utils.concurrency import BackgroundTasks
 T = TypeVar("T")
 
 MAX_AGE_SECONDS = 1.0
+MAX_EXPIRED_SECONDS = 1.0  # of a value that `get_recent_value` returns without a wait
 
 
 class CachedRead(Generic[T]):
@@ -23,7 +24,7 @@ class CachedRead(Generic[T]):
     def __init__(self, read: Callable[[], Awaitable[T | None]]) -> None:
         self._read = read
         self._value: T | None = None
-        self._expires_at = -math.inf
+        self._expires_at = self._started_at = -math.inf
         self._tasks = BackgroundTasks()
 
     async def get_value(self, max_wait_seconds: float) -> T | None:
@@ -31,11 +32,22 @@ class CachedRead(Generic[T]):
 
         That is None if no read has ended within `max_wait_seconds`, or the last one has failed.
         """
-        if not self._tasks and asyncio.get_running_loop().time() >= self._expires_at:
+        if not self._tasks and (now := asyncio.get_running_loop().time()) >= self._expires_at:
+            self._started_at = now
             self._tasks.start(self.refresh_value())
         if self._tasks and max_wait_seconds:
             await asyncio.wait(self._tasks, timeout=max_wait_seconds)
         return self._value
+
+    async def get_recent_value(self, max_wait_seconds: float) -> T | None:
+        """Like `get_value`, but wait only if the value expired over `MAX_EXPIRED_SECONDS` ago.
+
+        The wait ends `max_wait_seconds` after the read began, so a hung read delays few callers.
+        """
+        value, now = await self.get_value(0), asyncio.get_running_loop().time()
+        if now < self._expires_at + MAX_EXPIRED_SECONDS:
+            return value
+        return await self.get_value(max(self._started_at + max_wait_seconds - now, 0))
 
     async def refresh_value(self) -> T | None:
         value = None

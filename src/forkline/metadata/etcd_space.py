@@ -55,9 +55,9 @@ class EtcdSpace:
     async def require_headroom(self) -> None:
         """Raise `MetadataQuotaError` if etcd is too near its quota for a new run.
 
-        This waits for etcd only if the cached usage is over that threshold.
+        This waits for etcd only if the cached usage is old, or over that threshold.
         """
-        usage = await self._usage.get_value(0)
+        usage = await self._usage.get_recent_value(USAGE_WAIT_SECONDS)
         if usage and not usage.has_headroom:
             await self.reclaim_space()
             usage = await self.read_usage()
