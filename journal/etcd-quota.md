@@ -54,7 +54,13 @@ Three nodes, with small runs sealed until an 8 MiB quota refused them (1,189 run
 **Costs.** 5% of the quota holds no runs. `/readyz` fails under the alarm, because a node that stops then cannot start; a load balancer that follows it also
 stops submissions and reads, which would work. Each ingress process sends up to one probe a second to etcd for that, and waits up to 0.25 s for it in an outage.
 
-**Not fixed.** If live data exceeds the quota, no node starts until the quota is raised. `cluster up` exits with that cause, and a node logs it.
+**Not fixed.** If live data exceeds the quota, no node starts until the quota is raised. `cluster up` exits with that cause, and a node logs it (`tests/known_issues/test_store_quota.py`).
+
+| Option | Why it was not built |
+|---|---|
+| Start without a new epoch | Only the epoch marks the node's earlier disks and processes as old; see [resumption](replica-resumption.md) |
+| Commit the epoch in a nested txn, which old versions do not charge | It relies on a bug of etcd that 3.5.37 and 3.6.16 have fixed |
+| A ballast key that a start deletes | etcd has one quota, so waiting seals would take the space first. The last 5% already is such a reserve |
 
 ## Large replies
 

@@ -13,3 +13,6 @@ one whose file begins with the same chunks. Keeping the file open would have cov
 same bytes: if all have built their own file, or if a damaged chunk was sent before its frame's checksum was known. A second request then succeeds.
 
 **Test.** `tests/service/test_archive_download.py`.
+
+**Open.** That case keeps an expected failure in `tests/known_issues/test_faults_of_one_node.py`. The client has a prefix of a file that only the failed node has, so no node can supply the rest.
+Equal files on all replicas would need one order of the records and one description, although the replicas build at different times and labels can change meanwhile.

@@ -16,3 +16,7 @@ So the resumed replicas now restart in turn (`recovery/restart_turns.py`), and s
 Seals and creations return only after a majority has restarted in turn. A resumed peer that has died delays the others by 10 s, and a start that takes longer than that overlaps the next.
 
 **Test.** `test_replicas_resume_again_if_the_store_answers_only_until_they_exit` in `tests/replication/recovery/test_resumption.py`. `test_run_is_served_if_the_store_fails_again_during_the_next_start` shows the turns.
+
+**Open.** If two resumed replicas each lose etcd during their own start, the second stops the runs (`tests/known_issues/test_interrupted_resumption.py`). Waiting without a limit for the first would fix that test, and break a simpler case:
+while one node alone is cut off from etcd, the other resumed replica would never restart, and seals and creations would stop. It cannot tell the two cases apart before it has sent its own commit.
+Keeping the image until that commit would shorten the window from a few requests to one, and not close it.

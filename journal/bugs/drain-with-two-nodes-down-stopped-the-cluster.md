@@ -20,3 +20,7 @@
 | The same, once a quorum of the source has promised to give no final audit | Safe, but each node must store that promise and its final audits, and a recovery must order two successors of one layout |
 
 **Test.** `test_handoff_does_not_begin_while_its_target_has_no_quorum` in `tests/replication/witness/test_homes.py`.
+
+**A second look** designed the promise in detail, and did not build it. A source node would store its final audit, and refuse a layout that abandons that handoff.
+If the audits and the abandonment each reach only a part of the source, neither has a quorum, so the abandoning layout must still be able to end in the target. A wiped disk loses its audit, so its admission would need the target too.
+That is a second consensus protocol, for two failed nodes of a group of three. The same two failures one second later stop the same run IDs, which the fault model allows.
