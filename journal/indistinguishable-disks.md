@@ -79,3 +79,18 @@ An independent reviewer (a model) checked the three arguments, and found no stat
 acknowledgement would close the rollback and the clone while etcd is intact, and would stop submissions in its outage. That was not built. The third case has no fix at all.
 `tests/known_issues/test_undetected_store_restores.py` shows its 404, second seal, lost pin and lost deletion. `test_replaced_disks.py` also shows
 a deletion, a pin and a label edit that the originals of a clone miss. Its rollback also stands for false fsyncs before a power loss, which can leave the same disks.
+
+## What the arguments leave
+
+They concern the moment of the seal, and the nodes' own state. A second review (a model) went through what they do not exclude.
+
+| Idea | Outcome |
+|---|---|
+| A peer has stored a start that an old device and a restored etcd have both lost | Built: [claim IDs](bugs/old-device-reclaims-an-epoch.md). The two starts had left equal entries, so that evidence was unused |
+| Mark `lost_disks` after a rollback while etcd is intact | etcd has the same bits after a power loss within 0.3 s of a submission. Every such power loss of a majority would mark its open runs, and fail their gates |
+| Mark a sealed run when a holder returns with batches that the seal omits | A replica does not learn which of its batches were acknowledged. One that stored a submission which got 503 has the same log, and that is an ordinary fault |
+| The same, with a durable notice from the ingress after each acknowledgement | Not built. It adds a write to every batch, always misses the last ones, and comes after a result that cannot change |
+| The originals of a clone send their batches when they learn of their successors | It helps only if the partition ends before the seal. And a superseded process must change nothing, or an old host could disturb its replacement |
+| A process that sees its clock jump recovers from its peers | After a pause, it would wait for a peer that is down, although it and the third node are an intact majority |
+| The bucket's copy of the metadata | It is further state outside the disks, but it is optional and seconds behind. The two executions can end before its next write |
+| The client | A run with `expected_workers` or a roster refuses a seal that lacks a worker. That covers lost records in all these cases, unless the worker has another record or the seal allows an incomplete run |

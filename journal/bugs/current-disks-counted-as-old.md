@@ -26,4 +26,4 @@ acknowledged records since, and their memory is the only evidence. Serving would
 **The 4 KiB in `/dev/shm` of a deleted directory.** Deleting a directory is also the first step of restoring a backup, and a missing one may be only unmounted.
 The file is what then exposes the old copy, so no other node may remove it. It breaks no promise: restarts reuse it, and 1,000 new directories between reboots take 4 MiB.
 
-**Review.** An independent reviewer (a model) found the argument for the copied cluster sound (`tests/known_issues/test_false_alarms_after_clean_stop.py`). It is a false refusal, and loses no record.
+**Review.** An independent reviewer (a model) found the argument for the copied cluster sound. It is a false refusal, which `forkline cluster mark-current` ends, and loses no record.

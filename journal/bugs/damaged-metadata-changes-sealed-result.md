@@ -61,4 +61,8 @@ The step named the damaged figure in each of them, and none in the other 20.
 **Tests.** `tests/replication/witness/test_metadata_damage.py`, `tests/cluster/test_damaged_disks.py`, and
 `test_every_flipped_bit_and_every_truncation_is_detected` in `tests/metadata/test_model.py`.
 
-**Review.** An independent reviewer (a model) confirmed that two checks for 0.1.0 were tried and failed. A fix is possible, by pooling with that release's code, and was not tried.
+**Review.** An independent reviewer (a model) confirmed that two checks for 0.1.0 were tried and failed. A fix is possible, by pooling with that release's code.
+
+**That code, tried.** The source at 3fd8736c, the last with method `forkline/1`, runs on today's dependencies, and gives the fixture's result bit for bit. It imports 10,227 lines of its pooling and record packages,
+and its first call compiles for 12 s and takes 222 MiB. The source at 95538e2e has the same method name, and gives a lower bound of 0.551 for the stored 0.535, so the name does not identify the code that wrote a result.
+A node that refused every result which it cannot reproduce would therefore refuse intact ones, unless it also knew the commit. It was not adopted. Gates and comparisons pool the records again, and do not use the stored figures.
