@@ -1,10 +1,13 @@
 """Records are executions of one shard if their rare tests are nested, and not by chance."""
 
+import tracemalloc
+
 import numpy as np
 import pytest
+from scipy import sparse
 
 from forkline.pooling.pool import LocalReduction, encode_records
-from forkline.pooling.structure.linked_executions import link_executions
+from forkline.pooling.structure.linked_executions import _list_overlapping_pairs, link_executions
 from tests.pooling.means.builders import build_record, list_ids
 
 
@@ -59,3 +62,20 @@ def test_interrupted_executions_of_sampled_tests_are_one_group(partition_count: 
 
     assert np.flatnonzero(np.bincount(groups)[groups] > 1).tolist() == [0, 1, 100, 101, 102]
     assert groups[0] == groups[100] == groups[101] != groups[1]
+
+
+def test_pairs_that_share_few_tests_are_not_all_in_memory_at_once() -> None:
+    """Each of 40,000 rows has 10 of 40,000 tests, so about 4 million pairs share one."""
+    row_count, rng = 40_000, np.random.default_rng(0)
+    tests = rng.integers(row_count, size=(row_count, 10))
+    tests[-1, :4] = tests[0, :4]
+    cells = np.arange(row_count).repeat(10), tests.ravel()
+    holdings = sparse.csr_array((np.ones(tests.size, np.int64), cells))
+    tracemalloc.start()
+    try:
+        edges = _list_overlapping_pairs(holdings)
+        peak_bytes = tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+    assert sorted(edges[:, edges[0] != edges[1]].T.tolist()) == [[0, 39_999], [39_999, 0]]
+    assert peak_bytes < 8 * 4_000_000

@@ -32,6 +32,7 @@ _MIN_GROUP_TEST_COUNT = 4
 _MAX_MEMBER_COUNT = 2**20
 _MIN_SUBSET_ODDS = 100  # against any record that has all tests of a given one by chance
 _MAX_SUPERSET_COUNT = 32  # A record with more is a part of a suite.
+_BLOCK_ROW_COUNT = 2048
 
 
 class LinkedExecutions(NamedTuple):
@@ -63,8 +64,7 @@ def link_executions(test_set_indexes: Integers, rows: Integers) -> Rounds[Linked
     counts, nested = shared_counts + private[0, rows], subsets[:, private[0, rows[subsets[0]]] == 0]
     shards = _find_stars(nested, counts, shards)
     rare = holdings[:, : int(np.count_nonzero(is_rare))]
-    overlaps = (rare @ rare.sign().T).tocoo()
-    edges = np.array([overlaps.row, overlaps.col])[:, overlaps.data >= _MIN_GROUP_TEST_COUNT]
+    edges = _list_overlapping_pairs(rare)
     # An execution that ended early may share fewer tests with one that is already linked.
     is_linked = np.bincount(edges[0], edges[0] != edges[1], len(rows)) > 0
     edges = np.hstack([nested, edges, subsets[:, is_linked[subsets[1]]]])
@@ -76,6 +76,19 @@ def link_executions(test_set_indexes: Integers, rows: Integers) -> Rounds[Linked
     is_larger = np.bincount(labels)[labels] > np.bincount(groups)[groups]
     groups = np.where(is_larger, len(rows) + labels, groups)
     return LinkedExecutions(shards, groups[shards])
+
+
+def _list_overlapping_pairs(holdings: sparse.csr_array) -> Integers:
+    """Return a column for each two rows, or one row twice, that share enough tests for a group.
+
+    Most pairs share fewer, so only those of `_BLOCK_ROW_COUNT` rows are in memory at a time.
+    """
+    holders, edges = holdings.sign().T.tocsr(), []
+    for start in range(0, holdings.shape[0], _BLOCK_ROW_COUNT):
+        overlaps = (holdings[start : start + _BLOCK_ROW_COUNT] @ holders).tocoo()
+        is_linked = overlaps.data >= _MIN_GROUP_TEST_COUNT
+        edges.append(np.array([overlaps.row[is_linked] + start, overlaps.col[is_linked]]))
+    return np.hstack(edges)
 
 
 def _list_subsets(holdings: sparse.csr_array) -> Integers:
