@@ -181,10 +181,21 @@ class Workload:
             if rng.random() < 0.1 or not self._is_sending:  # The client dies.
                 return
             if is_staged:
+                self._cluster.start_task(self._repeat_commit(client, records, part_ids))
                 commits = [client.commit_parts(x, records, part_ids) for x in choose_machines()]
                 is_answered = {"ok", "run_sealed"} & set(await asyncio.gather(*commits))
                 if (is_answered and rng.random() < 0.8) or not self._is_sending:
                     return
+
+    async def _repeat_commit(
+        self, client: RunClient, records: list[bytes], part_ids: list[str]
+    ) -> None:
+        """Deliver a copy of a commit once the run's first stream is archived without its parts."""
+        while self._is_sending:
+            if (run := client.checker.stored) and run.streams[0].state == "archived":
+                client.commit_parts(self.choose_machine(), records, part_ids)
+                return
+            await asyncio.sleep(0.1)
 
     def add_client(self) -> RunClient:
         """Return the client of a run that no request has named yet, or any if there are many."""
