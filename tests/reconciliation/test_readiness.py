@@ -18,8 +18,10 @@ from forkline.service.cluster_service import ClusterService
 from forkline.storage.log import LOG_DIRECTORY
 from tests.migrations.test_upgraded_nodes import imitate_earlier_release
 from tests.simulator import progress
+from tests.simulator.disk_steps import has_record
 from tests.simulator.faults import list_process_names
 from tests.simulator.metadata import SimulatedStore
+from tests.simulator.rolling_replacement import drop_messages
 from tests.simulator.steps import (
     RUN_ID,
     call_ingress,
@@ -73,6 +75,33 @@ def test_node_is_not_ready_while_its_new_disk_may_not_vote():
         readiness = await check_ready(second)
         assert creation != "ok"
         assert "votes once" in readiness
+
+    simulate(steps)
+
+
+def test_batch_that_a_new_disk_has_yet_to_write_is_no_second_copy():
+    async def steps(cluster):
+        holder, lagging, wiped = cluster.machines
+        await create_run(holder)
+        assert await check_ready(lagging) == "ok"
+        for kind in "Append", "reply FetchBatches":
+            drop_messages(cluster, lagging, kind)
+        await submit_records(holder, [0])
+        pulls = block_messages(
+            cluster,
+            [holder.replica_name],
+            [wiped.replica_name],
+            "reply FetchBatches",
+            is_holding=True,
+        )
+        delete_files(wiped, "")
+        wiped.start()
+        await asyncio.sleep(0.5)
+        wiped.file_system.is_stalled = True
+        cluster.network.unblock(pulls)
+        await asyncio.sleep(0.1)
+        assert [has_record(machine, 0, "") for machine in cluster.machines] == [True, False, False]
+        assert await check_ready(lagging) != "ok"
 
     simulate(steps)
 

@@ -212,11 +212,14 @@ class CatchUp:
                 self._track_final_stream(stream, run.version, known)
 
     async def report_copies(self, request: ReportCopies) -> CopyReport:
+        copies = {
+            stream_id: self._archiver.describe_copy(stream_id, is_archived)
+            for stream_id, is_archived in request.streams.items()
+        }
+        if any(copy.logged_batches and not copy.has_archive for copy in copies.values()):
+            await self._replica.store.log.flush()  # a batch is a copy only once it is durable
         return CopyReport(
-            copies={
-                stream_id: self._archiver.describe_copy(stream_id, is_archived)
-                for stream_id, is_archived in request.streams.items()
-            },
+            copies=copies,
             poll_age_seconds=self._loop.time() - self._poller.polled_at,
             is_recovering=bool(self._repairer.list_recovering_streams()),
         )
