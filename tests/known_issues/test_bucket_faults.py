@@ -4,6 +4,7 @@ import asyncio
 
 from tests.archives.tier.test_object_holds import start_as_copy
 from tests.archives.tier.test_saved_pins import lose_history, promote_cluster, unpin_run
+from tests.archives.tier.test_unreadable_objects import list_errors, refuse_reads
 from tests.known_issues.expected_failures import (
     assert_correct,
     xfail_with_trigger,
@@ -87,3 +88,19 @@ def test_unpin_in_an_outage_of_the_bucket_outranks_a_lost_pin(has_trigger):
         assert_correct(not get_stored_run(cluster).is_pinned, "the run is pinned again")
 
     simulate(steps, 1, replication_factor=1, archive_cache_bytes=0)
+
+
+@xfail_with_trigger("a failed read of the marker is the sign of an outage")
+def test_evicted_run_is_exported_beside_an_unreadable_marker(has_trigger):
+    async def steps(cluster):
+        await create_sealed_run(cluster.machines[0])
+        await asyncio.sleep(5)
+        keys = {key for key in cluster.bucket.objects if has_trigger and "/markers/" in key}
+        refuse_reads(cluster.bucket, keys.__contains__)
+        await create_sealed_run(cluster.machines[0], "later")
+        await asyncio.sleep(150)
+        outcome = await get_outcome(export_run(cluster.machines[0]))
+        errors = list_errors(cluster)
+        assert_correct(outcome == "ok" and not errors, (outcome, errors))
+
+    simulate(steps, archive_cache_bytes=0)

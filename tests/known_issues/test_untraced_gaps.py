@@ -7,8 +7,10 @@ import pytest
 import forkline
 from forkline.errors import ConflictError
 from tests.cli.gate_inputs import BASELINE, BETTER, WORSE, build_records
+from tests.gates.attempt_layouts import convert_to_mean
 from tests.gates.builders import gate_difference, gate_records
 from tests.gates.random_designs import ComparedDesign
+from tests.gates.test_bounds import draw_shared_and_private_tests
 from tests.gates.worker_designs import omit_failures
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 
@@ -94,4 +96,18 @@ def test_more_shards_with_replicas_in_one_trial_hide_no_omitted_failures(has_tri
     counts = (150, 100) if has_trigger else (100, 100)
     design = ComparedDesign(0, counts, 5, "divided", 40, 1, 8, True, "shared", "scores", False)
     report = design.evaluate_gate(omit_failures(design.draw_run(0, 0.48)), design.draw_run(1, 0.5))
+    assert_correct(report.decision != "pass", report.gate_interval)
+
+
+@xfail_with_trigger("no slot says which tests of its trial a record with only a mean covers")
+def test_omitted_private_tests_of_a_trial_with_a_mean_do_not_pass(has_trigger):
+    records = [x | {"trial": "seed-0"} for x in draw_shared_and_private_tests(0, 0.8, 0.4)]
+    roster = [
+        {"worker_id": x["worker_id"], "trial": "seed-0", "tests": list(x["scores"])}
+        for x in records
+    ]
+    for record in records[1:]:
+        record["scores"] = {x: y for x, y in record["scores"].items() if y or "shared" in x}
+    records[0] = convert_to_mean(records[0]) if has_trigger else records[0]
+    report = forkline.evaluate_gate(records, at_least=0.6, score_range=(0, 1), roster=roster)
     assert_correct(report.decision != "pass", report.gate_interval)
