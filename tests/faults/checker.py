@@ -176,6 +176,7 @@ class RunChecker:
         fields = json.loads(line)
         # `find_lifecycle_errors` checks which exports have these marks.
         marks = {"forkline_incomplete", "forkline_options", "forkline_late_records"}
+        marks.add("forkline_workers")
         marks.add("forkline_export")  # `_parse_export` checks its count
         if fields.get("metadata") and fields["metadata"].keys() <= marks:
             del fields["metadata"]

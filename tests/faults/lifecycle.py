@@ -134,6 +134,28 @@ def _find_mark_errors(
         own_mark = {operation.run_id} if is_late_export else set()
         if _read_late_marks(operation.response) - own_mark:
             yield "contract", operation, "a record is wrongly marked as late"
+        worker_marks = set(map(_read_worker_mark, operation.response.splitlines()))
+        if is_late_export or operation.ended_at < open_until or not config.get("expected_workers"):
+            allowed_marks = {None}
+        elif result:
+            allowed_marks = {None, _format_worker_mark(result, config["expected_workers"])}
+        else:
+            continue
+        if worker_marks - allowed_marks:
+            yield "contract", operation, f"the workers are marked {worker_marks}"
+
+
+def _read_worker_mark(line: str) -> str | None:
+    if '"forkline_workers"' not in line:
+        return None
+    return json.loads(line)["metadata"]["forkline_workers"]
+
+
+def _format_worker_mark(result: dict[str, Any], expected_count: int) -> str:
+    if (missing_count := result.get("missing_worker_count")) is None:
+        missing_count = max(0, expected_count - result["worker_count"])
+    reported_count = expected_count - missing_count if missing_count else result["worker_count"]
+    return f"{reported_count} of {expected_count}"
 
 
 def _read_late_marks(export: str) -> set[str]:

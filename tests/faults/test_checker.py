@@ -366,6 +366,14 @@ def test_export_must_state_its_own_record_count(surplus_count, expected):
     assert find_violated(history) == expected
 
 
+def test_export_of_a_run_without_expected_workers_must_state_none():
+    history = build_history()
+    marks = {"metadata": {"forkline_workers": "4 of 4"}}
+    response = "\n".join(json.dumps(json.loads(line) | marks) for line in SEALED)
+    history["export"] = replace(history["export"], response=response)
+    assert find_violated(history) == {"contract"}
+
+
 def test_concurrent_reads_may_differ():
     history = build_history()
     history["second_read"] = replace(
