@@ -14,7 +14,9 @@ A comparison had a similar tie: between two factors of different runs with equal
 
 **Cost.** A sort of the records, if a trial has several executions of one test set.
 
-**Open.** Three of the 4,200 runs still change. Each has at most nine records with clones or retries, and nulls in lists of repeats. The cause was not found.
+**Open.** Three of the 4,200 runs still change. Each has clones or retries, and nulls in lists of repeats.
+In one, possible copies count in each branch, so pass@k takes the tests for private ones and measures each in the branch of its first holder. Skipping that measurement would let one clone narrow the interval
+of a run with private tests, so it stays. In another, names decide which hypotheses about copies are fitted. The cause of the third was not found.
 
 **Tests.** `test_workers_without_a_score_join_the_shard_of_no_other_worker` in `tests/pooling/design/test_worker_shares.py`. `test_names_do_not_choose_the_execution_that_gives_a_trial_its_size` and
 `test_swapping_runs_with_ties_mirrors_the_interval` in `tests/pooling/test_name_independence.py`.
