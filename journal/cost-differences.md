@@ -81,6 +81,7 @@ Scaling with ν keeps deterministic and proportional costs as they were, and let
 Refusing a pass without `score_range` was not needed, and would decide less: a range of 11 μ gives a margin of at least 7.7 U μ.
 
 The term fades with the skewness. A ramp from 0.3 to 0.8, in place of 0 to 0.5, let single runs miss in 6.3%. Scores of both signs must exceed two standard errors of skewness, or 30 normal scores would pay in most samples.
+So must scores far from 0. A first version read their sign too, and omitted the term below non-negative scores. A change of sign then moved the bounds of scores around −10,000 by half of the width.
 
 **Checks afterwards,** on the product with 500 runs each:
 

@@ -20,6 +20,8 @@ The rates for small forks are exact: the sum over all patterns of up to seven fa
 
 With 2 / n in place of 3 / n, the first row was 3.6%. With 4 / n it was 3.0%, for a third more added width.
 
+Comparisons keep 1 − 1 / n. Five designs of small forks miss in at most 1% of 600 runs there, and the larger scale took the scenario `pair_at_97` from 1.63 to 1.73, beyond its bound on width.
+
 **Cost.** The mean lower margin grows by 6% for eight forks of five tests at 0.9, by 4% for 30 tests each, by 1% to 2% for large forks at 0.97 and 0.99, and by 9% at 0.997.
 
 **Open.** At most one failure in 500 or more forks of 1,000 or more tests misses in 4% to 6.6%.

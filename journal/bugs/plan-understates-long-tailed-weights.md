@@ -9,7 +9,8 @@ With 150 weights of shape 1.2, the power is 88%.
 
 **What failed.** Adding two weights of the largest size gave 145 of 200. Neither rule helps a past run that has no large weight.
 
-**Cost.** Plans with moderate weights name 16% more tests (921 for 793), and with strata 5% more.
+**Cost.** Plans with moderate weights name 16% more tests (921 for 793). The rule first applied to strata too, whose weights are known. An independent tester (a model) found that strata of 2, 200 and 200 tests
+then got 48,540 tests in place of 13,293, so it now applies only under `weight_by`.
 
 **Open.** For a requested 80%, the power is 71% with 200 weights of shape 1.8, and 50% with 80 of shape 1.7.
 

@@ -352,6 +352,7 @@ class ScoreSpread(msgspec.Struct, frozen=True, kw_only=True):
     cluster_count: float | None  # the effective number, for the tag that has fewest
     # An 80% upper bound on the factor by which clusters raise the variance of the estimate.
     cluster_effect: float
+    has_fixed_weights: bool = False  # only strata weight the tests, so no larger weight is unseen
 
 
 class Explanation(msgspec.Struct, frozen=True, kw_only=True):

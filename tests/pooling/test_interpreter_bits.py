@@ -12,7 +12,7 @@ from forkline.results import METHOD_VERSION, SCORE_METHOD_VERSION
 
 EXPECTED_DIGESTS = {
     "forkline/6": "ba6926142184cf12f4bd0ee9d5180fc042ef46260369b49521e1350b28890b97",
-    "forkline-scores/5": "ebd194dce24d6ceccf784a3d47e7432b2829a44ad532f1911c34b7a65d4c919a",
+    "forkline-scores/5": "59c2cbc8214445c694abd99c8b4fcee4276c119b8dec65880f008186087c76a8",
 }
 
 

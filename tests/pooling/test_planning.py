@@ -83,6 +83,17 @@ def test_plan_allows_for_larger_weights_if_one_test_has_much_of_the_weight():
     assert 2 < few.sizes[0].test_count / many.sizes[0].test_count < 4.5
 
 
+def test_plan_takes_the_weights_of_strata_as_known():
+    strata, passes = [0] * 4 + [1] * 96, [True, False] * 50
+
+    few, many = (
+        plan(explain(build_weighted_run(strata * n, passes * n), stratify_by="weight"), 0.1)
+        for n in (1, 40)
+    )
+
+    assert few.sizes[0].test_count < 1.4 * many.sizes[0].test_count
+
+
 @pytest.mark.parametrize("pass_rates", [(0.6, 0.75), (0.6, 0.65)])
 def test_plan_allows_for_few_clusters(pass_rates):
     assert_planned_power(PlannedDesign(pass_rates, 4, 40, {"cluster_by": "repo"}))

@@ -183,7 +183,9 @@ def list_planned_comparisons(
 
     may_be_costs = not result.score_range and _may_be_costs(mean / unit, stddev, spread.skewness)
     confidence, max_weight_ratio = result.interval.confidence, result.design.max_weight_ratio
-    effect = _bound_weight_effect(spread.weight_effect, max_weight_ratio, test_count)
+    effect = spread.weight_effect
+    if not spread.has_fixed_weights:
+        effect = _bound_weight_effect(effect, max_weight_ratio, test_count)
     shifts = [x for x in (1.0, -1.0) if not result.score_range or -below <= x <= above]
     counts = _REPEAT_COUNTS if result.repeated_pass_rates else (None,)
     return {count: [build_comparison(count or 1, x) for x in shifts or [1.0]] for count in counts}

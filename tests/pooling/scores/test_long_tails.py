@@ -209,3 +209,14 @@ def test_strata_do_not_hide_the_noise_of_costs_with_unequal_means():
         for item in (stratified, plain)
     )
     assert excess > 0.8 * plain_excess > 0
+
+
+def test_sign_of_costs_far_from_zero_changes_no_margin():
+    costs = np.random.default_rng(0).lognormal(0, 0.3, 40)
+
+    lower, upper = (
+        pool([build_record(0, name_scores((sign * costs - 1e4).tolist()))]).interval
+        for sign in (-1, 1)
+    )
+
+    assert -1e4 - lower.lower == pytest.approx(upper.upper + 1e4)

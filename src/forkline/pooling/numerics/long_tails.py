@@ -26,8 +26,8 @@ def estimate_outlier_ratio(
     Args:
         variation: The standard deviation of their noise, as a share of their mean.
         skewness: Their skewness, toward the tail.
-        has_cost_sign: Whether the tail points away from 0. If it does not, the scores count as
-            costs only if they are more skewed than normal ones are by chance.
+        has_cost_sign: Whether the scores start near 0, and the tail points away from it. Other
+            scores count as costs only if they are more skewed than normal ones are by chance.
         is_paired: Whether the run is compared with another.
     """
     if not has_cost_sign:

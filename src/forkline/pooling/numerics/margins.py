@@ -361,7 +361,7 @@ def _compute_offset(bound: Any, term: Any, position: Position, error: float) -> 
     count = term.group_count
     imbalance, stddev = 2 * position.rate - 1, math.sqrt(rate * (1 - rate))
     offset = bound.johnson_factor * imbalance * imbalance * imbalance * stddev / count
-    offset *= _compute_group_size_factor(term)
+    offset *= _compute_group_size_factor(bound, term)
     noise_share = 1.0 if bound.is_monotone else _MIN_OFFSET_NOISE_SHARE
     error = max(error, noise_share * stddev * math.sqrt(term.cell_square_sum))
     limit = _MAX_OFFSET_GROUP_RATIO / count * term.critical_value * error
@@ -400,7 +400,7 @@ def _compute_max_rate(bound: Any, terms: Any) -> Any:
         # That is 0 for many groups, but their rare failures still come in clusters.
         size_root = math.sqrt(math.sqrt(term.square_sum / term.cell_square_sum))
         offset = max(offset, _CLUSTERED_FAILURE_FACTOR * size_root * bound.unseen_test_share)
-        offset *= term.relevance * _compute_group_size_factor(term)
+        offset *= term.relevance * _compute_group_size_factor(bound, term)
         distance = max(distance, bound.unseen_test_share + offset)
         if term.kind == TermKind.clusters:
             distance = max(
@@ -475,13 +475,15 @@ def _compute_effect_variance(term: Any, side: int) -> Any:
 
 
 @compile_helper
-def _compute_group_size_factor(term: Any) -> Any:
+def _compute_group_size_factor(bound: Any, term: Any) -> Any:
     """Return the factor of an offset. The margin of the tests covers groups of one test.
 
-    Groups of a few tests need more, because a low group often shows no failure.
+    Groups of a few tests need more, because a low group often shows no failure. In a
+    comparison, the margin for an unseen regression covers that.
     """
     test_share = term.cell_square_sum / term.square_sum
-    return max(0.0, 1 - test_share) * (1 + _SMALL_GROUP_TEST_COUNT * test_share)
+    gain = 0.0 if bound.is_difference else _SMALL_GROUP_TEST_COUNT * test_share
+    return max(0.0, 1 - test_share) * (1 + gain)
 
 
 @compile_helper

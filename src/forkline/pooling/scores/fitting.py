@@ -31,6 +31,9 @@ from forkline.results import Interval
 
 # The answers of a round.
 _ROUND_BYTES_PER_RECORD, _MIN_ROUND_BYTES, _MAX_ROUND_BYTES = 256, 2**22, 2**28
+# The sign of scores whose mean is farther from 0, in multiples of its distance from their origin,
+# is no evidence that they are costs.
+_MAX_COST_OFFSET = 30
 
 
 class Detail(IntEnum):
@@ -227,11 +230,8 @@ def _measure_outlier_ratio(
     tails: PairedTails | None,
 ) -> float:
     """Return `Bound.outlier_ratio` for the run `side`. `origin_distance` is in the fit's unit."""
-    scale, totals, count = sums.runs[side].scale, sums.totals[side], tests.effective_count
-    # Below non-negative scores, the margin for an unseen 0 already covers every outlier.
-    if scale.bounds or (tail_sign < 0 and scale.unseen_low == 0):
-        return 0.0
-    if not (origin_distance and tests.variance):
+    totals, centering, count = sums.totals[side], sums.centerings[side], tests.effective_count
+    if sums.runs[side].scale.bounds or not (origin_distance and tests.variance):
         return 0.0
     if tails:
         variation, skewness = tails.noise_variation, tails.skewness
@@ -240,6 +240,7 @@ def _measure_outlier_ratio(
         variation = error * root / origin_distance
         skewness = tail_sign * tests.third_moment / tests.variance / error * root
     has_cost_sign = totals.lowest_cell >= 0 if tail_sign > 0 else totals.highest_cell <= 0
+    has_cost_sign &= abs(centering.own_mean) / centering.unit < _MAX_COST_OFFSET * origin_distance
     return estimate_outlier_ratio(
         variation, skewness, count, has_cost_sign=has_cost_sign, is_paired=bool(tails)
     )

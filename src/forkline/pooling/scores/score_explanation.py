@@ -117,6 +117,7 @@ def _describe_spread(fit: ScoreFit) -> ScoreSpread:
         skewness=skewness,
         cluster_count=min((1 / term.square_sum for term in clusters), default=None),
         cluster_effect=cluster_effect,
+        has_fixed_weights=bool(fit.sample.weights and not fit.sample.weights.weight_by),
     )
 
 
