@@ -67,7 +67,7 @@ def test_skewed_scores_of_shared_tests_in_unequal_scales_are_covered(has_trigger
     assert_correct(measurement.coverage >= 1 - 0.035 - 0.025, measurement)
 
 
-@xfail_with_trigger("pairing cancels more of a wider margin, and scores far from 0 have wider ones")
+@xfail_with_trigger("pairing cancels more of a wider margin, and tiny grades tie far from 0")
 @pytest.mark.parametrize("report", ["scores", "means"])
 def test_no_encoding_narrows_a_comparison(report, has_trigger):
     seeds = [seed for seed in range(80) if draw_unit_design(seed).is_compared == has_trigger]

@@ -11,7 +11,8 @@ from forkline import Record, pool
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 from tests.known_issues.interval_coverage import assert_rare_misses
 from tests.pooling.means.builders import get_half_width, list_ids
-from tests.pooling.means.test_partial_suites import measure_omissions
+from tests.pooling.means.test_copies import measure_clones_in_other_forks
+from tests.pooling.means.test_partial_suites import draw_reexecutions, measure_omissions
 from tests.pooling.means.test_repeated_tests import build_run
 
 
@@ -54,23 +55,18 @@ def test_flat_list_of_few_tests_shows_many_repeats(has_trigger):
     assert_correct(half_width > 0.3, half_width)
 
 
-@xfail_with_trigger("A re-execution of the common suite looks like a further worker")
+@xfail_with_trigger("A re-execution of the whole suite has the record of a further worker")
 def test_reexecutions_under_new_ids_keep_the_coverage_of_one_suite(has_trigger):
-    """Each of 24 workers omits one of 400 tests, and the better half runs again."""
+    prefix = "v" if has_trigger else "w"
 
-    def is_missed(rng):
-        effects, difficulties = rng.normal(0, 0.5, 24), rng.normal(0, 0.3, 400)
+    assert_rare_misses(lambda rng: pool(draw_reexecutions(rng, 0, prefix)).interval.lower > 0, 100)
 
-        def build_record(worker, prefix):
-            scores = np.delete(difficulties + effects[worker] + rng.normal(0, 0.3, 400), worker)
-            evidence = {"test_case": [f"t{x}" for x in range(400) if x != worker]}
-            return Record.from_scores(scores.tolist(), evidence, worker_id=f"{prefix}{worker}")
 
-        records = [build_record(worker, "w") for worker in range(24)]
-        records += [build_record(x, "v" if has_trigger else "w") for x in np.argsort(effects)[12:]]
-        return pool(records).interval.lower > 0
+@xfail_with_trigger("Clones of some pass rates in other forks look like ties by chance")
+def test_clones_of_some_replicates_never_narrow_the_interval(has_trigger):
+    ratio = measure_clones_in_other_forks(8, 0.5 if has_trigger else 1.0)
 
-    assert_rare_misses(is_missed, 100)
+    assert_correct(ratio > 0.85, ratio)
 
 
 @xfail_with_trigger("A pass rate with too few digits for its samples may be a cost")

@@ -21,7 +21,7 @@ def assert_rare_misses(miss_count, run_count):
     assert miss_count <= stats.binom.isf(0.001, run_count, MAX_MISS_RATE)
 
 
-def measure_narrowing(seed, report, *, is_compared):
+def measure_narrowing(seed, report, *, is_compared, digit_count=None):
     """Return by what share of the width an encoding can narrow a bound of the design of `seed`.
 
     Far below 0, no rule reads the origin. Encodings that contain that interval miss less often.
@@ -29,6 +29,7 @@ def measure_narrowing(seed, report, *, is_compared):
     rng, design = np.random.default_rng(seed), draw_design(seed)
     design = replace(design, kind="grades") if design.kind == "passes" else design
     runs = design.draw_runs(rng)[: 1 + is_compared]
+    runs = [run.round(digit_count) for run in runs] if digit_count else runs
     design = replace(design, is_compared=is_compared)
     lower, upper = design.compute_bounds(runs, report, 1.0, -1e4)
     distances = []
@@ -49,6 +50,12 @@ def measure_narrowing(seed, report, *, is_compared):
 )
 def test_each_encoding_contains_the_interval_that_no_encoding_changes(seed, report):
     assert measure_narrowing(seed, report, is_compared=False) <= TOLERANCE
+
+
+@pytest.mark.parametrize("seed", [seed for seed in range(80) if draw_design(seed).is_compared])
+def test_each_encoding_of_rounded_scores_contains_that_interval(seed):
+    """Grades below 1e-8 would tie only far from 0, where they then seem to be carried over."""
+    assert measure_narrowing(seed, "scores", is_compared=False, digit_count=5) <= TOLERANCE
 
 
 @pytest.mark.parametrize(

@@ -14,6 +14,7 @@ from tests.pooling.means.builders import (
     get_half_width,
     list_ids,
     summarize_private_scores,
+    summarize_shard,
 )
 from tests.pooling.means.coverage import MIN_COVERAGE, draw_mixed_forks, measure_mean_coverage
 
@@ -260,3 +261,25 @@ def test_common_id_of_one_test_workers_is_not_their_test():
 
     # The common half of their IDs leaves two independent samples, and copies would leave one.
     assert forkline.pool(records).interval.lower == pytest.approx(0.025 ** (1 / 2), abs=0.01)
+
+
+def measure_clones_in_other_forks(fork_count: int, share: float) -> float:
+    """Return the lowest width with clones of `share` of the pass rates over that without."""
+    rng, ratios = np.random.default_rng(0), []
+    for _ in range(25):
+        means = rng.normal(0, 0.6, (fork_count, 1, 1)) + rng.normal(0, 0.7, (5, 30))
+        records, clones = [], []
+        for fork, rows in enumerate(rng.normal(means, 0.7) > 0):
+            for shard, row in enumerate(rows):
+                name, other = f"{fork}-{shard}", (fork + rng.integers(1, fork_count)) % fork_count
+                records.append(summarize_shard(shard, row, worker_id=name, lineage=[f"f{fork}"]))
+                clone = summarize_shard(shard, row, worker_id=f"c{name}", lineage=[f"f{other}"])
+                clones += [clone] * (rng.random() < share)
+        before, after = (get_half_width(forkline.pool(x)) for x in (records, records + clones))
+        ratios.append(after / before)
+    return min(ratios)
+
+
+@pytest.mark.parametrize("fork_count", [8, 12])
+def test_one_clone_of_each_replicate_in_another_fork_keeps_the_width(fork_count: int) -> None:
+    assert measure_clones_in_other_forks(fork_count, 1.0) > 0.85

@@ -2,8 +2,11 @@
 
 import numpy as np
 import pytest
+from scipy import stats
 
 import forkline
+from forkline.pooling.means.fit import fit_records
+from forkline.pooling.pool import DEFAULT_OPTIONS, LocalReduction, encode_records
 from tests.pooling.design.test_worker_shares import draw_effects
 from tests.pooling.means.builders import Z_95, RecordDict, build_record, get_half_width
 
@@ -68,3 +71,48 @@ def test_interrupted_executions_of_sampled_tests_are_one_worker(execution_count:
 
     # The shards' mean is 0, and the tests alone have the margin 0.044.
     assert forkline.pool(records).interval.lower < -0.044
+
+
+def draw_reexecutions(
+    rng: np.random.Generator, omitted_count: int, prefix: str, fork_count: int = 0
+) -> list[forkline.Record]:
+    """Each of 24 workers omits some of 400 tests. The better half runs again under `prefix`."""
+    effects, difficulties = rng.normal(0, 0.5, 24), rng.normal(0, 0.3, 400)
+
+    def build_execution(worker: int, prefix: str) -> forkline.Record:
+        tests = np.delete(np.arange(400), slice(worker, worker + omitted_count))
+        scores = (difficulties + effects[worker] + rng.normal(0, 0.3, 400))[tests]
+        return forkline.Record.from_scores(
+            scores.tolist(),
+            {"test_case": [f"t{test}" for test in tests]},
+            worker_id=f"{prefix}{worker}",
+            lineage=["root", f"fork-{worker % fork_count}"] if fork_count else [],
+        )
+
+    records = [build_execution(worker, "w") for worker in range(24)]
+    return records + [build_execution(worker, prefix) for worker in np.argsort(effects)[12:]]
+
+
+@pytest.mark.parametrize("fork_count", [0, 8])
+def test_reexecutions_of_nearly_one_suite_are_no_further_workers(fork_count: int) -> None:
+    rng = np.random.default_rng(0)
+
+    for _ in range(10):
+        records = draw_reexecutions(rng, 1, "v", fork_count)
+        originals = forkline.pool(records[:24])
+        tolerance = 0.1 * get_half_width(originals)
+        assert forkline.pool(records).interval.lower < originals.interval.lower + tolerance
+
+
+def test_workers_that_omit_the_same_test_by_chance_stay_separate() -> None:
+    rng, hypothesis_count = np.random.default_rng(0), 0
+    for _ in range(40):
+        records = [
+            build_mean(worker, worker, np.delete(np.arange(400), rng.integers(30)), estimate)
+            for worker, estimate in enumerate(rng.normal(size=64))
+        ]
+        reduction = LocalReduction(encode_records(records))
+        fit = reduction.run_rounds(fit_records(reduction.columns, DEFAULT_OPTIONS))
+        hypothesis_count += any(each.shard_shares.min() < 1 for each in (fit, *fit.hypotheses))
+
+    assert hypothesis_count <= stats.binom.isf(0.001, 40, 0.05)

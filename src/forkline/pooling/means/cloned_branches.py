@@ -26,7 +26,7 @@ def _hash_records(columns: RecordColumns, sets: Integers, rows: Integers) -> Arr
 
 
 def find_mixed_forks(columns: RecordColumns) -> Integers:
-    """Return the forks if most hold a clone of nearly all differing replicates, and else none."""
+    """Return the forks if nearly all differing replicates have clones in others, and else none."""
     sets, parents = split_by_trial(columns, columns.test_set_indexes), columns.node_parents
     set_count = np.count_nonzero(np.bincount(sets))
     min_outcome_count = max(_MIN_DISTINCT_RECORD_COUNT, _MIN_OUTCOMES_PER_SET * set_count)
@@ -37,12 +37,11 @@ def find_mixed_forks(columns: RecordColumns) -> Integers:
     keys = _hash_records(columns, sets, np.arange(len(sets)))
     keys, outcomes = np.unique(keys, return_inverse=True)
     cell_count = len(keys) * len(forks)
-    if not (
-        len(forks) > 1
-        and len(keys) >= min_outcome_count
-        and 1 / _MAX_TIES_PER_BRANCH <= len(sets) / cell_count <= _MAX_TIES_PER_BRANCH
-        and np.isin(forks, parents).all()
-    ):
+    if not (len(forks) > 1 and len(keys) >= min_outcome_count and np.isin(forks, parents).all()):
+        return forks[:0]
+    if _are_cloned_equally(sets, outcomes, branches):
+        return forks
+    if not 1 / _MAX_TIES_PER_BRANCH <= len(sets) / cell_count <= _MAX_TIES_PER_BRANCH:
         return forks[:0]
     counts = np.bincount(outcomes * len(forks) + branches, minlength=cell_count)
     counts = counts.reshape(len(keys), -1)
@@ -52,6 +51,32 @@ def find_mixed_forks(columns: RecordColumns) -> Integers:
         is_cloned = np.count_nonzero(counts, axis=1) >= min_fork_count
         matched_share = max(matched_share, np.count_nonzero(is_cloned) / len(keys))
     return forks if matched_share >= _MIN_MATCHED_SHARE else forks[:0]
+
+
+def _are_cloned_equally(sets: Integers, outcomes: Integers, branches: Integers) -> bool:
+    """Return whether nearly every record has as many clones, in branches with records of their own.
+
+    Ties by chance give any counts. With m clones of each record, the counts are multiples of m + 1.
+    """
+    counts, branch_count = np.bincount(outcomes), branches.max() + 1
+    divisor = int(np.sort(counts)[int((1 - _MIN_MATCHED_SHARE) * len(counts))])
+    if len(counts) < _MIN_PARTLY_CLONED_COUNT or divisor < 2:
+        return False
+    held, holders = np.divmod(np.unique(outcomes * branch_count + branches), branch_count)
+    if np.mean((counts % divisor == 0) & (np.bincount(held) > 1)) < _MIN_MATCHED_SHARE:
+        return False
+    # Other hypotheses omit a branch with all clones, and the clones of whole branches.
+    contents = _sum_keys(hash_keys(held), holders)
+    if np.bincount(holders).max() == len(counts) or 2 * len(np.unique(contents)) <= branch_count:
+        return False
+    return bool(np.median(np.unique(sets * branch_count + branches, return_counts=True)[1]) > 1)
+
+
+def _sum_keys(keys: Array, branches: Integers) -> Array:
+    """Return equal values for the branches that have equal `keys`."""
+    sums = np.zeros(branches.max() + 1, np.uint64)
+    np.add.at(sums, branches, keys)
+    return sums
 
 
 def omit_cloned_branches(
@@ -67,8 +92,7 @@ def omit_cloned_branches(
     if np.bincount(sets[units.rows]).max() == 1:
         return None
     keys = _hash_records(columns, sets, rows)
-    contents = np.zeros(branches.max() + 1, np.uint64)
-    np.add.at(contents, branches, keys)
+    contents = _sum_keys(keys, branches)
     _, classes, sizes = np.unique(contents, return_inverse=True, return_counts=True)
     if sizes.max() == 1:
         return None

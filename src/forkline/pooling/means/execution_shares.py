@@ -7,9 +7,14 @@ import numpy as np
 from forkline.pooling.means.covariance import View, build_view
 from forkline.pooling.means.units import Units
 from forkline.pooling.means.views import MIN_SAMPLE_ID_COUNT
-from forkline.pooling.numerics.arithmetic import select_one_row
+from forkline.pooling.numerics.arithmetic import (
+    compute_chi_squared_ratio,
+    select_one_row,
+    sum_by_group,
+    sum_ordered,
+)
 from forkline.pooling.numerics.arrays import Array, Floats, Integers
-from forkline.pooling.numerics.key_groups import number_labels
+from forkline.pooling.numerics.key_groups import find_first_rows, number_labels
 from forkline.pooling.queries.evidence_queries import RecordColumns, Rounds, gather_rounds
 from forkline.pooling.structure.linked_executions import link_executions
 from forkline.records.record_layout import TEST_CASE_MASK, UNSPECIFIED_KIND_MASK
@@ -18,6 +23,7 @@ from forkline.records.record_layout import TEST_CASE_MASK, UNSPECIFIED_KIND_MASK
 _MIN_SAMPLED_DIFFERENCE = 2
 # So many workers with a set that is no shard replicate a suite. Its subsets lack some of its tests.
 _MIN_SUITE_WORKER_COUNT = 4
+_AGREEMENT_LEVEL = 0.05  # of the test that units with equal sets agree better than others
 
 
 def find_shards(view: View, test_sets: Integers, forks: Integers | None = None) -> Rounds[Array]:
@@ -90,6 +96,32 @@ def compute_set_shares(columns: RecordColumns, units: Units) -> Rounds[Floats]:
     forks = number_labels(columns.node_parents[columns.node_indexes[units.rows]])[1]
     is_shard = yield from find_shards(build_view(columns, TEST_CASE_MASK, units.rows), sets, forks)
     return 1 / np.where(is_shard, np.bincount(sets)[sets], 1)
+
+
+def find_agreeing_sets(units: Units, shares: Floats, branches: Integers) -> Integers | None:
+    """Return equal labels for units that may be executions of one worker, or None if none are.
+
+    Workers that omit a few tests of one suite have no shards, and can have equal sets by chance.
+    But then their estimates differ as much as any others. `shares` are from `compute_set_shares`.
+    """
+    sets = units.test_sets[units.rows]
+    counts = np.bincount(sets)[sets]
+    is_candidate = (shares == 1) & (counts > 1) & (counts <= math.isqrt(len(sets)))
+    if not is_candidate.any():
+        return None
+    firsts, indexes = find_first_rows(sets), np.arange(len(sets))
+    # A set whose units are a whole branch already is one replicate.
+    is_split = np.bincount(sets, branches != branches[firsts])[sets] > 0
+    is_candidate &= is_split | (np.bincount(branches)[branches] > counts)
+    labels = np.where(is_candidate, firsts, indexes)
+    if not (degrees_of_freedom := int(np.count_nonzero(labels != indexes))):
+        return None
+    residuals = units.estimates - sum_ordered(units.estimates) / len(sets)
+    means = sum_by_group(labels, residuals)[labels] / np.bincount(labels)[labels]
+    within = sum_ordered(np.square(residuals - means)) / degrees_of_freedom
+    total = sum_ordered(np.square(residuals)) / (len(sets) - 1)
+    ratio = compute_chi_squared_ratio(_AGREEMENT_LEVEL, degrees_of_freedom)
+    return labels if within < ratio * total else None
 
 
 def estimate_overlap_shares(

@@ -23,6 +23,7 @@ from forkline.pooling.means.execution_shares import (
     compute_linked_shares,
     compute_set_shares,
     estimate_overlap_shares,
+    find_agreeing_sets,
 )
 from forkline.pooling.means.flat_variance import find_diluted_lists
 from forkline.pooling.means.leveling import level_branches
@@ -161,6 +162,8 @@ def fit_records(columns: RecordColumns, options: MethodOptions) -> Rounds[Fit]:
     if subset := (yield from omit_cloned_branches(columns, fit.units, fit.design.branches)):
         original = yield from subset.route_queries(fit_records(subset.columns, options))
         hypotheses += [replace(original, hypotheses=()), *original.hypotheses]
+    if options.branch_depth != 0:
+        hypotheses += yield from _fit_executions(columns, fit, options)
     return replace(fit, hypotheses=tuple(hypotheses), distinct_evidence=distinct_evidence)
 
 
@@ -171,6 +174,16 @@ def fit_estimate(columns: RecordColumns, options: MethodOptions, ranks: Integers
     nodes = columns.node_indexes[units.rows]
     nodes = list_branchings(nodes, columns.node_parents, depth, units.sample_counts)[0]
     return (yield from _fit_units(columns, units, nodes, options))
+
+
+def _fit_executions(columns: RecordColumns, fit: Fit, options: MethodOptions) -> Rounds[list[Fit]]:
+    """Fit the hypothesis that the units of `find_agreeing_sets` share one weight and effect."""
+    labels = find_agreeing_sets(fit.units, fit.shard_shares, fit.design.branches)
+    if labels is None:
+        return []
+    nodes, shares = fit.branch_nodes[fit.design.branches], np.bincount(labels)[labels]
+    nodes = nodes[labels] if fit.design.is_flat else nodes
+    return [(yield from _fit_units(columns, fit.units, nodes, options, fit.shard_shares / shares))]
 
 
 def _fit_batches(columns: RecordColumns, options: MethodOptions) -> Rounds[list[Fit]]:
@@ -202,12 +215,18 @@ def _fit_hypotheses(
 
 
 def _fit_units(
-    columns: RecordColumns, units: Units, unit_nodes: Integers, options: MethodOptions
+    columns: RecordColumns,
+    units: Units,
+    unit_nodes: Integers,
+    options: MethodOptions,
+    shares: Floats | None = None,
 ) -> Rounds[Fit]:
+    """`shares` replace those of `compute_set_shares`."""
     scale = select_score_model(columns, get_estimate_range(options.score_range, options.metric))
     masks = list_sample_masks(columns, units)
     views, loads = yield from select_views(columns, units, masks)
-    shares = yield from compute_set_shares(columns, units)
+    if shares is None:
+        shares = yield from compute_set_shares(columns, units)
     discounts, initial_discounts = yield from compute_discounts(views[0], loads, shares)
     if find_diluted_lists(columns, units.rows).mean() > 0.5:
         discounts = initial_discounts  # The search would follow IDs that may be no tests.
