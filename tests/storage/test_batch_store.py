@@ -190,6 +190,7 @@ def test_scrub_replaces_a_segment_whose_table_or_index_is_damaged(tmp_path, targ
             assert store.has_damaged_segments() == (target != "none")
             await store.compact(max_copy_bytes=10**6)
             await store.log.recycle_segments(list(store.log.released_segments))
+            assert not (tmp_path / segment.get_path("spare")).exists(), "the file will be reused"
             await store.scrub_segments()
             assert not store.has_damaged_segments()
             return store.log.damaged_batch_count

@@ -250,6 +250,7 @@ class BatchStore:
         if not self._live_bytes[segment.number]:
             del self._live_bytes[segment.number], self._written_bytes[segment.number]
             self._shared_numbers.discard(segment.number)
+            segment.is_reusable = segment.number not in self._damaged_numbers
             self._damaged_numbers.discard(segment.number)
             for stream_id, dropped in list(self._dropped_streams.items()):
                 dropped.segment_bytes.pop(segment.number, None)

@@ -57,6 +57,7 @@ class Segment:
     batch_count: int = 0
     changed_at: float = 0.0  # event loop time
     unreadable_offsets: Sequence[int] = ()  # of the pages that the replay could not read
+    is_reusable: bool = True  # False: it was damaged, so its file may have a bad sector
 
     def get_path(self, suffix: str = "segment") -> str:
         return f"{LOG_DIRECTORY}/{self.number:010d}-{self.salt.hex()}.{suffix}"
@@ -230,9 +231,11 @@ class Log:
         for segment in segments:
             self.released_segments.remove(segment)
             await self.disk.run(functools.partial(self._mark_as_recycled, segment))
-            self._recycled_files.append(
-                (asyncio.get_running_loop().time(), segment.get_path("spare"))
-            )
+            path = segment.get_path("spare")
+            if segment.is_reusable:
+                self._recycled_files.append((asyncio.get_running_loop().time(), path))
+            else:
+                await self.disk.run(functools.partial(self.disk.remove, path))
 
     async def remove_recycled_files(self, *, is_urgent: bool) -> None:
         """Remove the recycled files that have stayed unused, or all of them if `is_urgent`."""
