@@ -5,6 +5,7 @@
 
 import asyncio
 import contextlib
+import inspect
 from collections.abc import Iterator
 from unittest import mock
 
@@ -13,7 +14,10 @@ from msgspec.structs import replace
 
 from forkline.archives.archive_mover import ArchiveMover
 from forkline.reconciliation import recent_changes
+from forkline.reconciliation.copy_comparison import CopyComparison
 from forkline.reconciliation.reconciler import Reconciler
+from forkline.reconciliation.redundancy_check import RedundancyCheck
+from forkline.replication.replica_messages import CheckRedundancy
 from forkline.replication.witness.handoff import Handoffs
 from forkline.schema import RunConfig
 from forkline.service import cluster_service
@@ -161,6 +165,61 @@ def test_stopped_node_that_an_operator_has_drained_counts_as_removed():
         drained.start()
 
     check_readiness_bug(steps, "ignore_deficits", "all members are ready", 4, 3)
+
+
+def test_drained_node_counts_as_removed_while_its_stop_waits_for_the_store():
+    async def steps(script: Script) -> None:
+        cluster, drained = script.cluster, script.list_replicas()[0]
+        with suspend_evacuations(), suspend_handoffs():
+            await progress.run_operation(
+                cluster, ClusterService.set_draining, drained.node_name, True
+            )
+            assert await are_members_ready(cluster)
+            disconnection = disconnect_store(cluster, [drained])
+            drained.stop_replica()
+            await asyncio.sleep(0.02)
+            assert drained.replica_loop
+            assert not await are_members_ready(cluster)
+        script.unblock(disconnection)
+        await script.restart(drained)
+
+    run_script(steps, 4, 3)
+
+
+def test_earlier_probe_does_not_hide_a_drained_node_that_has_stopped_since():
+    collect_reports, seen_names = RedundancyCheck._collect_reports, []
+
+    async def collect_slowly(check):
+        result = await collect_reports(check)
+        await asyncio.sleep(0.3 * (len(result[0]) == 3))  # only while all peers answer
+        return result
+
+    async def record_names(comparison, *_):
+        await asyncio.sleep(0.4)
+        seen_names.append(set(checks[0]._deficits.departed_names))
+
+    async def steps(script: Script) -> None:
+        cluster, (drained, probed, _) = script.cluster, script.list_replicas()
+        handlers = cluster.network.servers[probed.replica_name].handlers
+        checks.append(inspect.unwrap(handlers[CheckRedundancy]).__self__)
+        with suspend_evacuations(), suspend_handoffs():
+            await progress.run_operation(
+                cluster, ClusterService.set_draining, drained.node_name, True
+            )
+            with (
+                mock.patch.object(RedundancyCheck, "_collect_reports", collect_slowly),
+                mock.patch.object(CopyComparison, "require_two_holders", record_names),
+            ):
+                earlier_probe = asyncio.ensure_future(is_node_ready(cluster, probed))
+                await asyncio.sleep(0.1)
+                drained.kill_node()
+                await is_node_ready(cluster, probed)
+                await earlier_probe
+        assert seen_names == [{drained.node_name}] * 2
+        drained.start()
+
+    checks = []
+    run_script(steps, 4, 3)
 
 
 def test_drained_node_counts_as_removed_while_its_status_shows_no_vote():

@@ -13,6 +13,7 @@ data. That peer is not ready itself, and its own probes follow its start.
 """
 
 import asyncio
+import math
 from collections.abc import Callable
 
 from forkline.archives.archive_placement import get_membership
@@ -59,6 +60,7 @@ class RedundancyCheck:
         get_poll_time: Callable[[], float],
     ) -> None:
         self._context = replica.context
+        self._log = replica.store.log
         self._has_metadata_copy = has_metadata_copy
         self._catch_up = catch_up
         self._repairer = repairer
@@ -68,6 +70,7 @@ class RedundancyCheck:
         self._comparison = CopyComparison(replica, catch_up, repairer, start_poll)
         self._reporter = DeficitReporter(replica.context)
         self._reported_names: set[str] = set()  # the peers that have answered a check
+        self._departures_listed_at = -math.inf  # when the check of `departed_names` started
         self._loop = asyncio.get_running_loop()
         self._checks = Coalescer(self._run_check, max_concurrency=4)
 
@@ -82,6 +85,8 @@ class RedundancyCheck:
         await self._checks.get(None)
 
     async def report_redundancy(self, request: ReportRedundancy) -> RedundancyReport:
+        if self._log.is_closed:  # its open connections last until the final checkpoint
+            raise UnavailableError(f"{self._context.settings.name} is stopping")
         return RedundancyReport(
             is_caught_up=self._catch_up.is_caught_up,
             is_recovering=bool(self._repairer.list_recovering_streams()),
@@ -114,7 +119,9 @@ class RedundancyCheck:
         self._reported_names.update(reports)
         self._reporter.record_reports(reports, started_at)
         peers = self._classify_peers(reports, refused_names)
-        self._deficits.departed_names = self._list_departed_names(reports)
+        if started_at >= self._departures_listed_at:  # an earlier check can end later
+            self._departures_listed_at = started_at
+            self._deficits.departed_names = self._list_departed_names(reports)
         await self._comparison.require_two_holders(
             peers, self._deficits.list_logged_groups(), has_polled, started_at + MAX_CHECK_SECONDS
         )
