@@ -19,7 +19,7 @@ share of that for shards. Three lower bounds on the lack then apply:
 | Otherwise | The difference of the totals, as before |
 
 Fewer sampled trials have the same counts as the survivors of lost ones. Their names differ: lost trials leave gaps in a numbering. So the survey
-now has `first_worker_number`, and consecutive numbers or a met `expected_workers` show that none is lost.
+now has `first_trial_number`, and consecutive numbers or a met `expected_workers` show that none is lost.
 
 I found no single rule that is simpler than these. Sizes alone make 40 workers lack attempts against 32 that divide the same tests. Totals alone are the bug.
 
@@ -47,3 +47,17 @@ one of the six passes is new.
 - Fewer sampled trials with arbitrary names still lack attempts, and so do uneven samples that share seeds in `check`.
 
 **Tests.** `tests/gates/test_random_designs.py`, and `tests/gates/test_worker_designs.py` from `test_slice_of_shared_seeds_shows_omitted_failures` on.
+
+## Three wrong passes after that fix
+
+Another independent tester (a model) found them. The figures above precede these corrections.
+
+| Design | Wrong passes of 40 | Cause | Now |
+|---|--:|---|---|
+| Four epochs that omit failures, against three that lack one attempt | 38, also before the fix | Only an exactly balanced baseline showed that tests have equally many attempts | So does one in which most tests have equally many; 0 pass |
+| Crashed workers that share seeds, whose survivors are numbered from 0 | 28 | Consecutive worker IDs counted as evidence, but an upload may assign them | Only the names of trials count; 0 pass |
+| Shuffled shards of two tests that crash on failures, under `--expected-tests` | 29 | Losses that follow difficulty raise the variance to that of samples. With the worst 60% lost, shards of 10 and 20 tests passed too | The run needs `expected_workers` or numbered trials; 0 pass |
+
+The last two undo a part of the fix. Without `expected_workers`, fewer sampled workers that share seeds lack attempts again, and so do samples without `trial`
+under `--expected-tests`. The property therefore bounds the lack of the first design by its difference in workers, where it had required none.
+The five rows of the table of measurements are now 6, 10, 62, 82 and 79.

@@ -399,9 +399,9 @@ class SurveySummary(msgspec.Struct, frozen=True, kw_only=True):
     # sets of IDs. A worker that has only run retries is left out.
     worker_counts_by_size: dict[int, int] = {}
     retry_worker_count: int = 0  # those that are left out
-    # If the records declare several trials and differ in their tests: the first of consecutive
-    # numbers that name the workers, or their trials if those are about as many.
-    first_worker_number: int | None = None
+    # If workers have trials of their own and differ in their tests: the first of consecutive
+    # numbers that name those trials.
+    first_trial_number: int | None = None
     has_distinct_tests: bool = False  # there are nearly as many distinct sets of tests as workers
     has_reruns: bool = False  # some `retry` proves that an earlier execution started
     may_lack_lower_retries: bool = False  # no record has the retry 0, or some have a start time

@@ -40,7 +40,12 @@ def test_omitted_failures_pass_no_worse_model(design):
 def test_complete_runs_keep_their_decision(design):
     runs = design.draw_run(0, 0.8), design.draw_run(1, 0.5)
     report, planned = design.evaluate_gate(*runs), design.evaluate_gate(*runs, repeats="planned")
-    if design.min_size_share == 1:
+    worker_ratio = min(design.worker_counts) / max(design.worker_counts)
+    if design.trials == "shared" and design.assignment == "sampled" and worker_ratio < 0.9:
+        # Nothing shows that the smaller side has lost no worker, so it may lack that many.
+        assert sum(part.share for part in report.missing.parts) <= 1 - worker_ratio + 0.05
+        return
+    if design.min_size_share == 1 and (design.trials != "shared" or worker_ratio == 1):
         assert not report.missing.parts
     # Workers that are uneven by design can differ in size by chance, which costs some width.
     assert report.decision == "pass" or planned.gate_interval.lower < 0.1

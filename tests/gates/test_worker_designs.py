@@ -322,8 +322,13 @@ def test_whole_sampled_workers_lack_nothing_of_a_known_suite():
     records = draw_sampled_run(0, 0.6)
     for record in records:
         record["scores"] = {x: y for x, y in record["scores"].items() if "shared" not in x}
-    assert not list_missing_parts(records, expected_worker_tests=20, expected_tests=100)
-    assert list_missing_parts(omit_failures(records), expected_tests=100)
+    options = {"expected_tests": 100, "roster": [record["worker_id"] for record in records]}
+    assert not list_missing_parts(records, **options)
+    assert not list_missing_parts(records, expected_worker_tests=20, **options)
+    assert list_missing_parts(omit_failures(records), **options)
+    assert not list_missing_parts(
+        [x | {"trial": x["worker_id"]} for x in records], expected_tests=100
+    )
 
 
 @pytest.mark.parametrize("is_shuffled", [False, True])
@@ -348,3 +353,30 @@ def test_replicas_within_shared_seeds_show_omitted_failures():
     design = ComparedDesign(0, (31, 32), 80, "divided", 80, 1, 8, True, "shared", "scores", False)
     runs = omit_failures(design.draw_run(0, 0.48)), design.draw_run(1, 0.5)
     assert design.evaluate_gate(*runs).decision != "pass"
+
+
+@pytest.mark.parametrize("has_trials", [False, True])
+def test_further_replicas_hide_no_omitted_failures_beside_an_absent_attempt(has_trials):
+    runs = omit_failures(draw_replicated_shards(0.6, 4)), draw_replicated_shards(0.62, 3)
+    runs[1][0]["scores"].popitem()
+    for record in (*runs[0], *runs[1]) if has_trials else ():
+        record["trial"] = record["worker_id"]
+    assert forkline.evaluate_gate(*runs, at_least=0, score_range=(0, 1)).decision != "pass"
+
+
+def test_consecutive_worker_ids_do_not_show_that_no_worker_is_lost():
+    runs = [draw_sampled_run(side, 0.5, 64 * (side + 1), 4, 1000) for side in range(2)]
+    assert list_missing_parts(*runs, allow_different_tests=True)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_small_shuffled_shards_that_crash_on_failures_are_no_samples(seed):
+    rng, records = random.Random(seed), []
+    rates = [rng.betavariate(2, 1) for _ in range(100)]
+    for epoch in range(8):
+        tests = rng.sample(range(100), 100)
+        for shard in range(50):
+            scores = {f"t{n}": int(rng.random() < rates[n]) for n in tests[shard::50]}
+            if all(score or rng.random() < 0.2 for score in scores.values()):
+                records.append({"worker_id": f"w{epoch}-{shard}", "scores": scores})
+    assert list_missing_parts(records, expected_tests=100, expected_worker_tests=2)

@@ -72,3 +72,20 @@ def test_uneven_samples_that_share_seeds_lack_none(has_trigger):
         record["scores"] = {x: y for x, y in record["scores"].items() if "shared" not in x}
     report = forkline.evaluate_gate(records, at_least=0.5)
     assert_correct(not report.missing.parts, report.missing.parts)
+
+
+@xfail_with_trigger("without expected workers, samples look like shuffled shards with lost workers")
+def test_whole_sampled_workers_lack_nothing_of_a_known_suite(has_trigger):
+    records = draw_sampled_run(0, 0.6)
+    for record in records:
+        record["scores"] = {x: y for x, y in record["scores"].items() if "shared" not in x}
+    options = {"expected_tests": 100} if has_trigger else {}
+    report = forkline.evaluate_gate(records, at_least=0.5, expected_worker_tests=20, **options)
+    assert_correct(not report.missing.parts, report.missing.parts)
+
+
+@xfail_with_trigger("without expected workers, fewer of them look like the survivors of lost ones")
+def test_fewer_sampled_workers_that_share_seeds_lack_none(has_trigger):
+    runs = draw_sampled_run(0, 0.6, 32, 4), draw_sampled_run(1, 0.5, 64 if has_trigger else 32, 4)
+    report = forkline.evaluate_gate(*runs, at_least=0, allow_different_tests=True)
+    assert_correct(not report.missing.parts, report.missing.parts)

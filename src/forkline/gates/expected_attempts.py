@@ -19,7 +19,12 @@ from forkline.gates.sampled_tests import (
     has_collisions_of_samples,
     varies_from_other_run,
 )
-from forkline.gates.size_distribution import MIN_WHOLE_SHARE, WorkerSizes, find_median
+from forkline.gates.size_distribution import (
+    MIN_WHOLE_SHARE,
+    WorkerSizes,
+    find_median,
+    find_quantile,
+)
 from forkline.results import MIN_MEAN_REPEAT_COUNT, Comparison
 
 # From so many workers on the average test, workers replicate tests and are not overlapping shards.
@@ -28,6 +33,7 @@ _MIN_REPLICATED_OVERLAP = 1.5
 # stay below this one.
 _MIN_PENDING_OVERLAP = 1.1
 _MIN_TIER_SHORTFALL_SHARE = 0.9
+_MAX_CHANCE_TIE_COUNT = 3  # So many tests may have omitted equally many attempts.
 
 
 @dataclass(frozen=True)
@@ -127,7 +133,8 @@ class _RunAttempts:
         is_size_stated = sizes.largest == self._options.expected_worker_tests
         is_whole = sizes.are_whole or (is_size_stated and sizes.are_mostly_largest)
         has_samples = self._has_counted_sizes and self._survey.has_distinct_tests
-        if self.is_open or not (is_whole and has_samples):
+        # Shuffled shards whose losses follow the scores can have the counts of samples.
+        if self.is_open or not (is_whole and has_samples and self._shows_lost_workers(self)):
             return False
         counts = _count_tests_by_trials(self._own_tests)
         counts[0] = suite_size - counts.total()
@@ -312,7 +319,7 @@ class _RunAttempts:
         is_smaller = sizes.are_smaller_than(other_sizes)
         if self._result.worker_count >= other._result.worker_count:
             return math.inf if is_smaller else 0.0
-        if not self._plans_fewer_workers(other):
+        if not self._shows_lost_workers(other):
             return math.inf
         count = is_smaller * sizes.count_deficit(other_sizes)
         if sizes.are_whole or other._varies_from(self):
@@ -321,15 +328,12 @@ class _RunAttempts:
         is_size_known = sizes.are_mostly_largest
         return max(count, sizes.count_shortfall(sizes.largest, 0)) if is_size_known else math.inf
 
-    def _plans_fewer_workers(self, other: "_RunAttempts") -> bool:
-        """Return whether it has fewer workers, and expects no more or numbers them without gaps."""
-        first_number, other_number = (x._survey.first_worker_number for x in (self, other))
-        max_first_number = 1 if other_number is None else other_number
-        worker_count = self._result.worker_count
-        return worker_count < other._result.worker_count and (
-            (self._result.expected_workers or math.inf) <= worker_count
-            or (first_number is not None and first_number <= max_first_number)
-        )
+    def _shows_lost_workers(self, other: "_RunAttempts") -> bool:
+        """Return whether a lost worker would be missing, or leave a gap in the trials' numbers."""
+        first_number, other_number = (x._survey.first_trial_number for x in (self, other))
+        max_first_number = 1 if other is self or other_number is None else other_number
+        is_numbered = first_number is not None and first_number <= max_first_number
+        return bool(self._result.expected_workers) or is_numbered
 
     def _count_lacking_trials(
         self, full_count: int, has_private_tier: bool = False
@@ -379,6 +383,7 @@ class _RunAttempts:
         share = max(
             self._measure_lack_of_samples(other),
             self._measure_lack_of_shared_tests(other),
+            self._measure_lack_of_replicas(other),
             self._measure_lack_of_total(other),
         )
         if (count := round(self._pair_count * self._holder_ratio * share / (1 - share))) <= 0:
@@ -478,7 +483,7 @@ class _RunAttempts:
         max_rerun_count = self._count_max_reruns(other)
         max_count = sizes.count_shortfall(full_size, max_rerun_count)
         worker_count = sizes.worker_count - sizes.count_reruns(full_size, max_rerun_count)
-        if 2 * counts[max(counts)] > counts.total():
+        if counts[max(counts)] > max(counts.total() / 2, _MAX_CHANCE_TIE_COUNT):
             worker_count = min(worker_count, max(counts))  # Omissions would vary their counts.
         count = sum(max(0, worker_count - x.trial_count) * x.test_count for x in shared)
         count, shared_pairs = min(count, max_count), _count_pairs(shared)
@@ -492,6 +497,33 @@ class _RunAttempts:
         if self._result.metrics:  # Each common test counts once.
             weight = sum(x.test_count for x in shared) / self._test_count
         return weight * share + (1 - weight) * rest_share
+
+    def _measure_lack_of_replicas(self, other: "_RunAttempts") -> float:
+        """Return the missing share of the tests at which `other` plans equally many attempts.
+
+        The run then plans equally many too, however many those are. Speculative copies give some
+        tests more than the median, and omissions give some fewer.
+        """
+        other_counts = _count_tests_by_trials(other._own_tests)
+        if len(other_counts) > 1:
+            other_counts.pop(other._sizes.worker_count, None)
+        [(planned_count, test_count)] = other_counts.most_common(1)
+        min_share = 0.5 if 1 < planned_count == max(other_counts) else MIN_WHOLE_SHARE
+        if test_count < min_share * other_counts.total() or other._varies_from(self):
+            return 0.0
+        tests = [x for x in self._tests if x.other_trial_count == planned_count]
+        has_other_ids = self.counts.has_flat_lists and self._survey.unscored_id_count
+        if not tests or self._has_shared_trials or has_other_ids:
+            return 0.0
+        counts = _count_tests_by_trials(tests).items()
+        full_count = find_median(counts)
+        if find_quantile(counts, 1 - MIN_WHOLE_SHARE) < max(full_count, planned_count):
+            full_count = find_quantile(counts, MIN_WHOLE_SHARE)
+        count = min(
+            sum(max(0, full_count - x.trial_count) * x.test_count for x in tests),
+            self._sizes.count_shortfall(self._sizes.largest, self._count_max_reruns(other)),
+        )
+        return count / (self._pair_count + count)
 
     def _count_repeated_pairs(self) -> int:
         return _count_pairs([x for x in self._tests if x.other_trial_count > 1])

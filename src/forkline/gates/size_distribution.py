@@ -80,7 +80,12 @@ class WorkerSizes:
 
 def find_median(counts_by_value: Collection[tuple[int, int]]) -> int:
     """Return the upper median of values that each have a count."""
-    remaining = sum(count for _, count in counts_by_value) / 2
+    return find_quantile(counts_by_value, 0.5)
+
+
+def find_quantile(counts_by_value: Collection[tuple[int, int]], share: float) -> int:
+    """Return the lowest value that over `share` of the counts do not exceed."""
+    remaining = sum(count for _, count in counts_by_value) * share
     for value, count in sorted(counts_by_value):
         if (remaining := remaining - count) < 0:
             return value

@@ -1,4 +1,7 @@
-"""Finds whether trials or workers are numbered without a gap, which a lost one would leave."""
+"""Finds whether trials are numbered without a gap, which a lost one would leave.
+
+A trial is named before any score is seen. A worker ID may be given to the survivors afterwards.
+"""
 
 import string
 from collections.abc import Sequence
@@ -11,15 +14,14 @@ from forkline.pooling.queries.evidence_queries import RecordColumns
 _MAX_DIGIT_COUNT = 15  # so that a number is exact in JSON
 
 
-def find_first_worker_number(columns: RecordColumns) -> int | None:
-    """Return `SurveySummary.first_worker_number`. Only sampled trials need it."""
+def find_first_trial_number(columns: RecordColumns) -> int | None:
+    """Return `SurveySummary.first_trial_number`. Only sampled trials need it."""
     trials, workers = columns.trial_indexes, columns.worker_indexes
     if trials.min() < 0 or not (np.ptp(trials) and np.ptp(columns.test_set_indexes)):
         return None
-    trials, rows = np.unique(trials), np.unique(workers, return_index=True)[1]
-    if len(trials) >= MIN_WHOLE_SHARE * len(rows):  # The other workers are copies or retries.
-        return find_first_number(list(columns.trial_names[trials]))
-    return find_first_number(list(columns.node_names[columns.node_indexes[rows]]))
+    if trials.max() + 1 < MIN_WHOLE_SHARE * (workers.max() + 1):  # A few may be copies or retries.
+        return None
+    return find_first_number(list(columns.trial_names[np.unique(trials)]))
 
 
 def _measure_prefix(names: Sequence[str]) -> int:

@@ -29,7 +29,7 @@ from forkline.pooling.structure.declared_trials import (
 )
 from forkline.pooling.surveys.arrival_order import add_arrival_order
 from forkline.pooling.surveys.import_survey import summarize_imports
-from forkline.pooling.surveys.numbered_names import find_first_worker_number
+from forkline.pooling.surveys.numbered_names import find_first_trial_number
 from forkline.records.export_ids import ExportCounter, format_export_id
 from forkline.records.export_mark import ID_EXPORT_FIELD, list_marked_gaps, select_export_marks
 from forkline.records.record_limits import (
@@ -172,7 +172,7 @@ def _count_tests(columns: RecordColumns, kept: Array, is_first: Array) -> Survey
         has_equal_worker_totals=not np.ptp(totals),
         has_trials=bool(columns.trial_indexes.min() >= 0),
         worker_counts_by_size=dict(size_counts.tolist()),
-        first_worker_number=find_first_worker_number(columns),
+        first_trial_number=find_first_trial_number(columns),
         has_distinct_tests=len(sizes) * MIN_WHOLE_SHARE <= int(columns.test_set_indexes.max()) + 1,
         has_reruns=bool(find_reruns(columns).any()),
         may_lack_lower_retries=may_lack_lower_retries(columns),
