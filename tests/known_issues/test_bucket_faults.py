@@ -104,3 +104,20 @@ def test_evicted_run_is_exported_beside_an_unreadable_marker(has_trigger):
         assert_correct(outcome == "ok" and not errors, (outcome, errors))
 
     simulate(steps, archive_cache_bytes=0)
+
+
+@xfail_with_trigger("an upload that has not been verified is only read again")
+def test_only_node_repeats_an_upload_that_is_unreadable_from_the_start(has_trigger):
+    async def steps(cluster):
+        keys = []
+
+        def is_first_archive(key):
+            keys.extend([key] * key.endswith(".archive"))
+            return has_trigger and [key] == keys[:1]
+
+        refuse_reads(cluster.bucket, is_first_archive)
+        await create_sealed_run(cluster.machines[0])
+        await asyncio.sleep(300)
+        assert_correct(get_stored_run(cluster).streams[0].stored_object, list_errors(cluster))
+
+    simulate(steps, 1, replication_factor=1, archive_cache_bytes=2**30)

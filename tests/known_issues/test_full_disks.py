@@ -34,3 +34,21 @@ def test_acknowledged_records_are_read_from_a_majority_of_full_disks(read_run, h
         assert_correct(outcome == "ok", outcome)
 
     simulate(steps)
+
+
+@xfail_with_trigger("a reduce needs one replica with every batch")
+def test_run_is_read_from_full_disks_that_each_lack_a_batch(has_trigger):
+    async def steps(cluster):
+        machines = cluster.machines
+        await create_run(machines[0])
+        free_bytes = machines[0].file_system.free_bytes
+        for index, full in enumerate(machines[: 3 if has_trigger else 2]):
+            for machine in machines:
+                machine.file_system.free_bytes = 0 if machine is full else free_bytes
+            await submit_records(machines[index - 1], [index])
+        for machine in machines:
+            machine.file_system.free_bytes = 0
+        outcome = await get_outcome(get_result(machines[0]))
+        assert_correct(outcome == "ok", outcome)
+
+    simulate(steps)

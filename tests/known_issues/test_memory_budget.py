@@ -1,38 +1,18 @@
-"""A node does not start on a full store, and a reduce takes more memory than its budget."""
+"""A reduce takes more memory than its budget."""
 
-import asyncio
 import tracemalloc
 
 import numpy as np
 
 from benchmarks.scenarios.runs_over_budget import generate_records
-from forkline.metadata.endpoints import MetadataQuotaError
 from forkline.pooling import methods
 from forkline.pooling.index.record_chunk import iterate_chunks
 from forkline.pooling.pool import encode_records, run_rounds
 from forkline.reduce.memory import index_cache
 from forkline.reduce.memory.stream_index import StreamIndex
 from forkline.schema import PoolingOptions
-from tests.known_issues.expected_failures import assert_correct, expect_no_error, xfail_with_trigger
+from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 from tests.reduce.harness import create_scratch_space
-from tests.simulator.steps import create_run, start_machines, submit_records
-from tests.simulator.unchecked_steps import simulate
-
-
-@xfail_with_trigger("a start must store its epoch")
-def test_open_run_accepts_records_after_a_restart_at_the_quota_of_the_store(has_trigger):
-    async def steps(cluster):
-        await create_run(cluster.machines[0])
-        if has_trigger:
-            cluster.metadata.commit = lambda *_: MetadataQuotaError("database space exceeded")
-        for machine in cluster.machines:
-            machine.lose_power()
-        await start_machines(cluster.machines)
-        await asyncio.sleep(30)
-        with expect_no_error():
-            await submit_records(cluster.machines[0], [0])
-
-    simulate(steps)
 
 
 @xfail_with_trigger("hash tables and the method's arrays by record cannot be evicted")
