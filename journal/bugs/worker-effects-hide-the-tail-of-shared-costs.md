@@ -8,7 +8,7 @@
 Exactly equal variances counted as known, although workers on the same tests estimate the same one.
 
 **Fix.** Additive effects do not change the variances, so their distribution is read alone. If they hardly differ and few tests are private, the workers are nearly clones.
-If they are skewed, some workers have outliers. Both move the allowance toward the largest that the regression permits. Equal variances on the same tests count as known only if they are round.
+If they are skewed, some workers have outliers. Both move the allowance toward the largest that the regression permits. Equal variances on the same tests count as estimates if they differ by rounding errors.
 
 | Workers x (shared + private) | Upper misses before (1,500 runs, new seed) | After | Width before | After |
 |---|--:|--:|--:|--:|
@@ -29,8 +29,12 @@ If they are skewed, some workers have outliers. Both move the allowance toward t
 **What failed.** Subtracting a standard error from the outliers' size left 4.9% for eight workers. Without the share of shared tests, sorted shards of normal scores were 11% wider.
 Trusting the diluted regression wherever it is significant gained under a point on the open row, and widened light-tailed costs by a fifth.
 
+**A regression,** found by an independent tester (a model). At first, such variances counted as known only if they were round. A stated precision such as 50 / (0.73 × 0.27) then had 2.5 times its width.
+Precisions with equal bits now count as known.
+
 **Open.**
 
+- Workers that differ only by a constant, and round their estimated precisions: 18%, as before. Their records are those of a stated precision.
 - All tests shared, with a slight noise and additive effects: up to 7.7%. The variances then differ as those of noisy normal scores do. Covering it would double the width of all noisy workers on one suite that have effects.
 - Workers that scale the shared tests' deviations by factors from 1 to 10: 7.2% of 5,000 runs (random design 20300). A low shared mean then gives the regression the sign of a lower tail.
 

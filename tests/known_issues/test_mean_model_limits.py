@@ -1,5 +1,6 @@
 """Designs that violate the assumptions of the method for means."""
 
+import numpy as np
 import pytest
 from scipy import stats
 
@@ -10,12 +11,15 @@ from calibration.score_units import UnitDesign, measure_case
 from calibration.score_units import draw_design as draw_unit_design
 from calibration.shared_costs import SharedCosts, measure_design
 from calibration.trials import measure_scenario
+from forkline import pool
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
+from tests.known_issues.interval_coverage import assert_rare_misses
 from tests.pooling.means.coverage import (
     MIN_COVERAGE,
     TRIAL_COUNT,
     draw_broken_forks,
     measure_mean_coverage,
+    summarize_rows,
 )
 from tests.pooling.test_score_units import TOLERANCE, measure_narrowing
 
@@ -75,3 +79,14 @@ def test_no_encoding_narrows_a_comparison(report, has_trigger):
     share = max(measure_narrowing(seed, report, is_compared=has_trigger) for seed in seeds)
 
     assert_correct(share <= TOLERANCE, share)
+
+
+@xfail_with_trigger("estimated precisions that are equal after rounding look like a stated one")
+def test_costs_of_shared_tests_with_rounded_precisions_are_covered(has_trigger):
+    def is_missed(rng):
+        records = summarize_rows(rng.lognormal(0, 1.5, 50) + rng.normal(10, 0.5, (32, 1)), 50)
+        if has_trigger:
+            records = [x.to_dict() | {"precision": round(x.precision, 6)} for x in records]
+        return pool(records).interval.upper < 10 + np.exp(1.5**2 / 2)
+
+    assert_rare_misses(is_missed, 200)

@@ -184,9 +184,10 @@ def test_worker_effects_give_normal_scores_no_tail(noise_share):
     assert measure_design(design, 30, seed=0)[2] < 1.15 * 2 * 1.96 * math.sqrt(36) / 40
 
 
-@pytest.mark.parametrize(("variance", "precision"), [(0.15**2, None), (None, 700.0)])
-def test_stated_variance_of_shared_tests_with_worker_effects_has_no_tail(variance, precision):
-    precision = precision or 60 / variance
+@pytest.mark.parametrize(
+    "precision", [60 / 0.15**2, 700.0, 60 / (0.73 * 0.27), 60 / 0.8731**2, 1 / 0.037**2]
+)
+def test_stated_variance_of_shared_tests_with_worker_effects_has_no_tail(precision):
     effects = np.random.default_rng(0).normal(0, precision**-0.5, 32)
     fields = {"precision": precision, "sample_count": 60, "evidence": list_ids("t", 60)}
 

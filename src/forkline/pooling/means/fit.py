@@ -327,7 +327,9 @@ def _fit_weights(
     degrees_of_freedom = math.inf
     if not scale.bounds:
         sample_count = score_variance / agreement.total_variance
-        degrees_of_freedom = count_degrees_of_freedom(units, score_variances, weights, sample_count)
+        degrees_of_freedom = count_degrees_of_freedom(
+            columns, units, score_variances, weights, sample_count
+        )
     forks = siblings = None
     equal_workers = []
     if options.branch_depth != 0:

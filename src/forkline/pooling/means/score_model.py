@@ -256,7 +256,11 @@ def _find_derived_precisions(columns: RecordColumns, scale_width: float) -> NDAr
 
 
 def count_degrees_of_freedom(
-    units: Units, variances: ScoreVariances, weights: Floats, sample_count: float
+    columns: RecordColumns,
+    units: Units,
+    variances: ScoreVariances,
+    weights: Floats,
+    sample_count: float,
 ) -> float:
     """Return the degrees of freedom of the variance of a mean of `sample_count` independent scores.
 
@@ -265,21 +269,23 @@ def count_degrees_of_freedom(
     if variances.is_placeholder.any():
         return max(1.0, sample_count - 1)
     counts = units.sample_counts
-    if counts.max() < 2 or _is_known_variance(units, variances.used):
+    if counts.max() < 2 or _is_known_variance(columns, units, variances.used):
         return math.inf
     # Each score of a record of n gives (n - 1) / n degrees of freedom.
     fractions = np.where(counts >= 2, (counts - 1) / counts, 1.0)
     return max(1.0, sample_count * compute_mean(weights, fractions))
 
 
-def _is_known_variance(units: Units, variances: Floats) -> bool:
+def _is_known_variance(columns: RecordColumns, units: Units, variances: Floats) -> bool:
     """Return whether units with different estimates report one variance that is no estimate.
 
-    Units that add a constant each to the scores of the same tests also estimate one variance.
+    Units that add a constant each to the scores of the same tests also estimate one variance,
+    but with different rounding errors.
     """
     if np.ptp(variances) > 1e-9 * variances.max() or not np.ptp(units.estimates):
         return False
-    if np.ptp(units.test_sets[units.rows]):
+    keys = units.test_sets[units.rows], columns.sample_counts[units.rows]
+    if any(map(np.ptp, keys)) or not np.ptp(columns.precisions[units.rows]):
         return True
     values = variances[0], math.sqrt(variances[0]), 1 / units.variances[0]
     return any(_has_digits(x, _MAX_STATED_DIGIT_COUNT) for x in values)
