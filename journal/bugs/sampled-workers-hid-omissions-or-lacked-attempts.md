@@ -61,3 +61,12 @@ Another independent tester (a model) found them. The figures above precede these
 The last two undo a part of the fix. Without `expected_workers`, fewer sampled workers that share seeds lack attempts again, and so do samples without `trial`
 under `--expected-tests`. The property therefore bounds the lack of the first design by its difference in workers, where it had required none.
 The five rows of the table of measurements are now 6, 10, 62, 82 and 79.
+
+## A baseline with common tests or losses
+
+A third independent tester (a model) passed a worse model with more epochs in 24 to 29 of 30 gates under `--expected-tests`, where 0.5.0 passed none.
+A known suite now makes uneven trials lack attempts by test again. The lack of replicas is no longer limited by the run's own largest worker, which omits
+failures too. And fewer uneven trials count as planned only if both sides look sampled. All seven of that tester's designs now pass in 0 of 30.
+
+Without `--expected-tests`, a baseline that has lost a fifth of its attempts still hides as many omitted failures, in 25 of 30 gates. With equally many trials it always did.
+With fewer, the gate used to be inconclusive, because it took the baseline's fewer trials for lost ones.

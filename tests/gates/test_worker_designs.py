@@ -380,3 +380,29 @@ def test_small_shuffled_shards_that_crash_on_failures_are_no_samples(seed):
             if all(score or rng.random() < 0.2 for score in scores.values()):
                 records.append({"worker_id": f"w{epoch}-{shard}", "scores": scores})
     assert list_missing_parts(records, expected_tests=100, expected_worker_tests=2)
+
+
+def draw_epochs(epoch_count, shard_count, omitted_share, lost_share):
+    """Return shards of 200 tests with a trial each, less some failures and some other attempts."""
+    rng, records = random.Random(epoch_count), []
+    for worker in range(shard_count * epoch_count):
+        scores = draw_scores(rng, worker % shard_count, 200 // shard_count, 0.55)
+        scores = {
+            test: score
+            for test, score in scores.items()
+            if (score or rng.random() >= omitted_share) and rng.random() >= lost_share
+        }
+        records.append({"worker_id": f"w{worker}", "trial": f"seed-{worker}", "scores": scores})
+    return records
+
+
+def test_largest_worker_that_omits_failures_does_not_limit_the_lack():
+    runs = draw_epochs(3, 2, 0.85, 0), draw_epochs(2, 2, 0, 0)
+    runs[1][0]["scores"].popitem()
+    assert max(part.share for part in list_missing_parts(*runs)) > 0.25
+
+
+def test_known_suite_shows_omitted_failures_beside_a_baseline_with_losses():
+    runs = draw_epochs(6, 4, 0.5, 0), draw_epochs(3, 4, 0, 0.2)
+    report = forkline.evaluate_gate(*runs, at_least=0, expected_tests=200, score_range=(0, 1))
+    assert report.decision != "pass"

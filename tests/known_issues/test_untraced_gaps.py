@@ -11,6 +11,7 @@ from tests.gates.attempt_layouts import convert_to_mean
 from tests.gates.builders import gate_difference, gate_records
 from tests.gates.random_designs import ComparedDesign
 from tests.gates.test_bounds import draw_shared_and_private_tests
+from tests.gates.test_worker_designs import draw_epochs
 from tests.gates.worker_designs import omit_failures
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 
@@ -110,4 +111,12 @@ def test_omitted_private_tests_of_a_trial_with_a_mean_do_not_pass(has_trigger):
         record["scores"] = {x: y for x, y in record["scores"].items() if y or "shared" in x}
     records[0] = convert_to_mean(records[0]) if has_trigger else records[0]
     report = forkline.evaluate_gate(records, at_least=0.6, score_range=(0, 1), roster=roster)
+    assert_correct(report.decision != "pass", report.gate_interval)
+
+
+@xfail_with_trigger("without a known suite, shards that both lack a fifth look like samples")
+def test_losses_of_the_baseline_hide_no_omitted_failures(has_trigger):
+    runs = draw_epochs(6, 4, 0.5, 0), draw_epochs(3, 4, 0, 0.2)
+    options = {} if has_trigger else {"expected_tests": 200}
+    report = forkline.evaluate_gate(*runs, at_least=0, score_range=(0, 1), **options)
     assert_correct(report.decision != "pass", report.gate_interval)

@@ -8,7 +8,7 @@ every attempt replaces them. The method has already imputed the short lists of s
 import math
 from collections import Counter
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 from forkline.gates.completeness import count_missing_workers
@@ -305,6 +305,11 @@ class _RunAttempts:
             # Such totals differ by chance, and `count_short_workers` compares the sizes instead.
             lack_limit = self._bound_lack_of_workers(other)
             absent = self._spread_trials(min(count, lack_limit) - self._count_missing_trials())
+            # In a known suite, uneven workers lack what the totals of further ones would offset.
+            is_even = self._sizes.are_whole or self._sizes.are_mostly_largest
+            if self._has_suite and not is_even:
+                absent = replace(absent, is_uniform=False)
+                return max(absent, self._count_lacking_trials(max_count), key=lambda x: x.share)
             if other._samples_tests or other._samples_within_trials or not other._is_declared:
                 return AbsentAttempts(absent.count, absent.share, is_uniform=False)
         elif not (self._has_suite or self._may_have_partial_workers):
@@ -322,7 +327,7 @@ class _RunAttempts:
         if not self._shows_lost_workers(other):
             return math.inf
         count = is_smaller * sizes.count_deficit(other_sizes)
-        if sizes.are_whole or other._varies_from(self):
+        if sizes.are_whole or (self._varies_from(other) and other._varies_from(self)):
             return count
         # Fewer workers that divide the same tests are larger, even with omitted attempts.
         is_size_known = sizes.are_mostly_largest
@@ -519,9 +524,10 @@ class _RunAttempts:
         full_count = find_median(counts)
         if find_quantile(counts, 1 - MIN_WHOLE_SHARE) < max(full_count, planned_count):
             full_count = find_quantile(counts, MIN_WHOLE_SHARE)
+        full_size = max(self._sizes.largest, other._sizes.largest)
         count = min(
             sum(max(0, full_count - x.trial_count) * x.test_count for x in tests),
-            self._sizes.count_shortfall(self._sizes.largest, self._count_max_reruns(other)),
+            self._sizes.count_shortfall(full_size, self._count_max_reruns(other)),
         )
         return count / (self._pair_count + count)
 
