@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from forkline.archives.tier.object_holds import Hold
 from forkline.archives.tier.object_ownership import TAKEOVER_STEP, Claim
+from forkline.errors import ObjectStoreError, UnavailableError
 from forkline.metadata.model import decode_value, encode_value
 from tests.archives.tier.test_saved_pins import promote_cluster
 from tests.simulator.metadata import SimulatedStore
@@ -107,5 +108,31 @@ def test_former_owner_holds_its_objects_while_etcd_is_down(monkeypatch, step):
         objects[LAYOUT.claim_key] = encode_value(later_claim)
         await asyncio.sleep(1)
         assert bool(list_holds(cluster)) == (step == TAKEOVER_STEP)
+
+    simulate(steps, archive_cache_bytes=0)
+
+
+def test_copy_deletes_nothing_until_the_bucket_has_its_claim():
+    async def steps(cluster):
+        machine, bucket = cluster.machines[0], cluster.bucket
+        await create_sealed_run(machine)
+        await start_as_copy(cluster)
+        write_object = bucket.write_object
+
+        async def refuse_claim(key, *arguments):
+            if key == LAYOUT.claim_key:
+                raise ObjectStoreError("the bucket is full")
+            await write_object(key, *arguments)
+
+        bucket.write_object = refuse_claim
+        with pytest.raises(UnavailableError, match="the bucket is full"):
+            await promote_cluster(machine)
+        cluster.checker.runs[RUN_ID].stored_states.add("deleted")  # permits the objects' deletion
+        await delete_run(machine)
+        await asyncio.sleep(10)
+        assert bucket.list_archive_keys()
+        bucket.write_object = write_object
+        await asyncio.sleep(30)
+        assert not bucket.list_archive_keys()
 
     simulate(steps, archive_cache_bytes=0)

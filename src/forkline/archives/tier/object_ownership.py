@@ -113,6 +113,9 @@ class ObjectOwnership:
             self.was_excluded = True
             return None
         self.displaced_sequence = None
+        is_named = published is None or self._directory in published.directories
+        if stored and not is_named and stored.sequence // TAKEOVER_STEP > self._takeover_number:
+            self._takeover_seen_at = now  # The former owner cannot see this takeover yet.
         is_complete = stored and published and stored.directories == published.directories
         is_due = not (is_complete and is_current) or now > self._changed_at + RENEWAL_SECONDS
         return ClaimState(published, stored, revision, is_due)
