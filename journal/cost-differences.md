@@ -105,8 +105,26 @@ Log-normal pairs of 15 to 30 tests, one noisier and dearer, fell from 5.6% to un
 | Uniform grades: before | 1.07, 1.09 | 1.04, 1.01 | 1.03, 1.00 | 1.01, 1.00 |
 | After | 1.07, 1.17 | 1.05, 1.06 | 1.03, 1.02 | 1.01, 1.00 |
 
-Normal scores around 0, ratings and percentages of passes are within 0.01 of before. On the published results, comparisons make 34 of the t test's 38 decisions for tau2-bench (before: 38), and 409 of 445 for METR (437).
+A later rule for [grades](#grades-are-mildly-skewed-too) restored the comparisons of the normal and uniform scores. Normal scores around 0, ratings and percentages of passes are within 0.01 of before. On the published results, comparisons make 34 of the t test's 38 decisions for tau2-bench (before: 38), and 409 of 445 for METR (437).
 `plan` has the same term, and names 1.6 to 2.3 times as many tests for costs. Without it, plans for 80% power reached 23% to 72%.
+
+## Grades are mildly skewed too
+
+An independent tester (a model) found that F1 scores with a mean of 0.3, without `score_range`, paid the whole term: a better model passed 14 of 100 gates, where it had passed 77.
+Their skewness of 0.6 is that of the bulk of some real costs. Each option below applies to comparisons. The widths are upper margins over t's for Beta(2, 5).
+
+| The term counts | Highest miss rate: tau2, unscaled | METR, unscaled | Width: 30 tests | 100 | 500 |
+|---|--:|--:|--:|--:|--:|
+| From a skewness of 0 | 2.1% | 3.6% | 2.89 | 2.12 | 1.49 |
+| From 0.5 | 4.2% | 14.6% | 1.61 | 1.37 | 1.13 |
+| From 0.7 | 5.5% | 19.1% | 1.30 | 1.03 | 1.00 |
+| If the fourth roots' skewness exceeds −0.3 | 7.3% | 7.6% | 1.61 | 1.05 | 1.00 |
+| If the skewness exceeds the coefficient of variation by 0.2 | 5.5% | 22.7% | 1.27 | 1.02 | 1.00 |
+| **From 0.7 and beyond chance if the highest score is in (0.5, 1], (5, 10] or (50, 100]; otherwise from 0** | 3.1% | 3.6% | 1.26 | 1.03 | 1.00 |
+
+No shape separates them, so the last rule reads the scale. That has a price: with each design rescaled into such a window, tau2-bench misses in up to 6.0% and METR in 23.9%, about as before the term.
+Scores of both signs have the same threshold, which took one design from 0.8% to 4.0% of 500 runs. Single runs keep the whole term, because the rule let tau2-bench's costs miss in 6.2% in their own unit.
+An inconclusive gate on scores without a range now names `--score-range`.
 
 ## What remains
 

@@ -2,6 +2,8 @@
 
 import math
 
+import pytest
+
 import forkline
 from tests.cli.gate_inputs import BETTER, build_records
 from tests.gates.test_missing_parts import build_single_task_records
@@ -64,3 +66,12 @@ def test_nulls_of_a_pass_rate_come_before_a_larger_run():
     record["scores"]["t0"] = [0, None]
     step = forkline.evaluate_gate([record], at_least=0.45, pass_at_k=2).next_step
     assert step.action == "rerun_missing"
+
+
+@pytest.mark.parametrize("score_range", [None, (0, 10)])
+def test_larger_run_of_scores_without_a_range_names_that_option(score_range):
+    records = [{"worker_id": "log", "scores": {f"t{n}": n % 7 for n in range(70)}}]
+
+    step = forkline.evaluate_gate(records, at_least=2.9, score_range=score_range).next_step
+
+    assert ("--score-range" in step.message) == (score_range is None)

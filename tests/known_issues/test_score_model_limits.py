@@ -1,8 +1,10 @@
 """Designs on which the per-test method's 95% interval undercovers."""
 
 import numpy as np
+from scipy import stats
 
-from tests.known_issues.expected_failures import xfail_with_trigger
+from forkline import compare
+from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 from tests.known_issues.interval_coverage import assert_coverage
 from tests.pooling.scores.score_builders import build_record, name_scores
 
@@ -53,3 +55,15 @@ def test_undeclared_workers_that_carry_one_pass_over_are_covered(has_trigger):
         ]
 
     assert_coverage(draw_records, 0.5)
+
+
+@xfail_with_trigger("hardly skewed costs whose highest is between 0.5 and 1 look like grades")
+def test_compared_costs_on_a_scale_of_grades_allow_for_outliers(has_trigger):
+    rng, unit, miss_count = np.random.default_rng(0), 0.5 if has_trigger else 1.5, 0
+    for _ in range(200):
+        costs = unit * rng.lognormal(0, 0.15, (2, 50))
+        costs[0] *= np.where(rng.random(50) < 0.02, 4, 1) / 1.06
+        runs = ([build_record(0, name_scores(row))] for row in costs.tolist())
+        miss_count += compare(*runs).interval.upper < 0
+
+    assert_correct(miss_count <= stats.binom.ppf(0.999, 200, 0.025), miss_count)

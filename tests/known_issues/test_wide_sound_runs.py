@@ -9,7 +9,7 @@ from scipy import stats
 
 from calibration.score_copies import COPY_DESIGNS
 from calibration.score_designs import Effects, ScoreDesign
-from forkline import Record, compare, pool
+from forkline import Record, pool
 from tests.cli.commands.test_gate_bounds import CRASHED_TESTS, PASSED_TESTS, omit_tests
 from tests.cli.gate_inputs import BASELINE, WORSE, build_records
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
@@ -219,17 +219,4 @@ def test_stated_precision_on_shared_tests_is_near_the_normal_width(has_trigger):
     ]
     interval = pool(records).interval
     ratio = (interval.upper - interval.lower) / (2 * 1.96 * error)
-    assert_correct(ratio < 1.5, ratio)
-
-
-@xfail_with_trigger("skewed scores without a range may be costs with rare outliers")
-def test_comparison_of_skewed_fractions_is_near_student_width(has_trigger):
-    scores = np.random.default_rng(0).beta(2, 5, (2, 100))
-    runs = [
-        [{"worker_id": "w", "scores": {f"t{n}": x for n, x in enumerate(row)}}]
-        for row in scores.tolist()
-    ]
-    interval = compare(*runs, score_range=None if has_trigger else (0, 1)).interval
-    expected = stats.ttest_rel(*scores).confidence_interval()
-    ratio = (interval.upper - interval.lower) / (expected.high - expected.low)
     assert_correct(ratio < 1.5, ratio)

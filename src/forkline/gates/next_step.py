@@ -123,6 +123,8 @@ def _plan_larger_run(
         )
     if any("possible_worker_effects" in result.warnings for result in results):
         message += " If the workers are only shards of one evaluation, pass --branch-depth 0 first."
+    if any(result.score_model == "unbounded" for result in results):
+        message += " If the scores are grades on a known scale, pass --score-range first."
     return NextStep(
         action="add_branches" if needs_branches else "add_tests",
         message=message,

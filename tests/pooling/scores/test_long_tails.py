@@ -220,3 +220,27 @@ def test_sign_of_costs_far_from_zero_changes_no_margin():
     )
 
     assert -1e4 - lower.lower == pytest.approx(upper.upper + 1e4)
+
+
+@pytest.mark.parametrize(("shapes", "maximum"), [((2, 5), 1), ((2, 5), 100), ((5, 2), 100)])
+def test_compared_grades_without_a_range_are_near_the_width_of_paired_t(shapes, maximum):
+    rng, ratios = np.random.default_rng(0), []
+    for _ in range(21):
+        latent = 0.8 * rng.normal(size=100) + 0.6 * rng.normal(size=(2, 100))
+        a, b = maximum * stats.beta.ppf(stats.norm.cdf(latent), *shapes)
+        interval = compare(*([build_record(0, name_scores(x.tolist()))] for x in (a, b))).interval
+        expected = np.ptp(stats.ttest_rel(a, b).confidence_interval())
+        ratios.append((interval.upper - interval.lower) / expected)
+
+    assert np.median(ratios) < 1.15
+
+
+@pytest.mark.parametrize("score_range", [None, (0, 1)])
+def test_comparison_of_skewed_fractions_is_near_student_width(score_range):
+    scores = np.random.default_rng(0).beta(2, 5, (2, 100))
+    runs = ([build_record(0, name_scores(row))] for row in scores.tolist())
+
+    interval = compare(*runs, score_range=score_range).interval
+
+    expected = np.ptp(stats.ttest_rel(*scores).confidence_interval())
+    assert interval.upper - interval.lower < 1.5 * expected

@@ -16,6 +16,13 @@ AMPLE_COST_COUNT = 100  # below it, the limits of the extension grow in inverse 
 # most this many means. These are fitted to public costs of agents; see journal/cost-differences.md.
 _OUTLIER_STDDEV_COUNT, _MAX_OUTLIER_RATIO, _MAX_PAIRED_OUTLIER_RATIO = 8, 4, 6
 _OUTLIER_SKEWNESS_RAMP, _CHANCE_SKEWNESS_ERROR_COUNT = 0.5, 2
+_MAX_GRADE_SKEWNESS = 0.7  # Compared scores that may be grades need more to count as costs.
+_GRADE_MAXIMA = 1, 10, 100
+
+
+def fits_grade_scale(highest: float) -> bool:
+    """Return whether the `highest` score is in the upper half of a usual scale of grades."""
+    return any(maximum / 2 < highest <= maximum for maximum in _GRADE_MAXIMA)
 
 
 def estimate_outlier_ratio(
@@ -31,7 +38,8 @@ def estimate_outlier_ratio(
         is_paired: Whether the run is compared with another.
     """
     if not has_cost_sign:
-        skewness -= _CHANCE_SKEWNESS_ERROR_COUNT * math.sqrt(6 / count)
+        chance_skewness = _CHANCE_SKEWNESS_ERROR_COUNT * math.sqrt(6 / count)
+        skewness -= max(chance_skewness, _MAX_GRADE_SKEWNESS * is_paired)
     weight = min(1.0, max(0.0, skewness / _OUTLIER_SKEWNESS_RAMP))
     max_ratio = _MAX_PAIRED_OUTLIER_RATIO if is_paired else _MAX_OUTLIER_RATIO
     return weight * min(max_ratio, _OUTLIER_STDDEV_COUNT * variation)

@@ -10,7 +10,7 @@ from forkline.pooling.design.score_scale import ScoreScale, are_equal
 from forkline.pooling.design.score_shape import ScoreShape
 from forkline.pooling.design.strata import measure_stratum_distance, restore_absorbed_moments
 from forkline.pooling.numerics.arithmetic import compute_critical_value, compute_unseen_share
-from forkline.pooling.numerics.long_tails import estimate_outlier_ratio
+from forkline.pooling.numerics.long_tails import estimate_outlier_ratio, fits_grade_scale
 from forkline.pooling.numerics.margins import (
     Bound,
     Position,
@@ -241,6 +241,8 @@ def _measure_outlier_ratio(
         skewness = tail_sign * tests.third_moment / tests.variance / error * root
     has_cost_sign = totals.lowest_cell >= 0 if tail_sign > 0 else totals.highest_cell <= 0
     has_cost_sign &= abs(centering.own_mean) / centering.unit < _MAX_COST_OFFSET * origin_distance
+    if tails and fits_grade_scale(max(item.highest_cell for item in sums.totals)):
+        has_cost_sign = False
     return estimate_outlier_ratio(
         variation, skewness, count, has_cost_sign=has_cost_sign, is_paired=bool(tails)
     )
