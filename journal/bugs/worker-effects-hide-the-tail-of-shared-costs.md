@@ -34,7 +34,7 @@ Precisions with equal bits now count as known.
 
 **Open.**
 
-- Workers that differ only by a constant, and round their estimated precisions: 18%, as before. Their records are those of a stated precision.
+- Workers that differ only by a constant, and have integer scores or round their precisions: 18%, as before. Their records are those of a stated precision.
 - All tests shared, with a slight noise and additive effects: up to 7.7%. The variances then differ as those of noisy normal scores do. Covering it would double the width of all noisy workers on one suite that have effects.
 - Workers that scale the shared tests' deviations by factors from 1 to 10: 7.2% of 5,000 runs (random design 20300). A low shared mean then gives the regression the sign of a lower tail.
 
