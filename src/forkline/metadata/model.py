@@ -152,6 +152,8 @@ class MissingDisks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     epochs: dict[str, int]  # by node name: its last epoch that the recovery knew
     current_names: tuple[str, ...] = ()  # the nodes whose disks are provably current
     batches: BatchSet = {}  # on the disks that the stream has waited for
+    # Those of `epochs` that are back with a log. They stay marked, but need no `accept-loss`.
+    returned_names: tuple[str, ...] = ()
 
 
 class StoredObject(msgspec.Struct, frozen=True, array_like=True):

@@ -6,8 +6,10 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from forkline.archives.archive_manager import ArchiveManager
 from forkline.errors import ConfigurationError, RunSealedError, UnavailableError
 from forkline.replication.witness.handoff import Handoffs
+from forkline.replication.witness.witness_store import WITNESS_FILE_NAME
 from tests.simulator.disk_steps import copy_volume, crash_machine, has_record, return_volume
 from tests.simulator.steps import (
     EMPTY_STORE,
@@ -24,6 +26,7 @@ from tests.simulator.steps import (
 )
 from tests.simulator.store_faults import restart_to_recover
 from tests.simulator.store_steps import (
+    accept_losses,
     assert_seal,
     create_open_run,
     recover_without_others,
@@ -92,6 +95,35 @@ def test_missing_minority_is_no_loss_beside_disks_that_are_provably_current(is_r
             await replace_disks(cluster, [first])
         await assert_seal(others[0], 5, [])
         assert not get_stored_run(cluster).may_lack_pin
+
+    simulate(steps)
+
+
+@pytest.mark.parametrize("is_table_deleted", [False, True])
+def test_returning_seal_does_not_end_a_run_that_a_marked_disk_has_continued(is_table_deleted):
+    """The second disk is marked for its metadata alone, so the run needs no `accept-loss`."""
+
+    async def steps(cluster):
+        first, second, third = cluster.machines
+        await create_open_run(first)
+        third.lose_power()
+        volume = second.file_system.export_volume()
+        with mock.patch.object(ArchiveManager, "needs_work", return_value=False):
+            await seal_run(first)
+            first.lose_power()
+            second.lose_power()
+        files = second.file_system.take_snapshot()
+        del files[WITNESS_FILE_NAME]
+        if not is_table_deleted:
+            files[WITNESS_FILE_NAME] = volume.files[WITNESS_FILE_NAME]
+        second.file_system.mount_volume(volume._replace(files=files))
+        await recover_without_others(cluster, [second, third])
+        [sealed_volume] = await replace_disks(cluster, [first])
+        await accept_losses(third)
+        await asyncio.sleep(2)
+        await submit_records(third, [5])
+        await return_volume(first, sealed_volume)
+        assert (await seal_run(third)).record_count == 6
 
     simulate(steps)
 

@@ -260,6 +260,11 @@ class LocalCheckpoint:
         lost_entries = find_lost_entries(positions, segments_by_salt)
         return lost_entries == [] and not (self.original or self.lost_batches)
 
+    def has_all_segments(self, segments_by_salt: Mapping[bytes, ReplayedSegment]) -> bool:
+        """Like `is_log_intact`, but allow damaged batches, which affect only their own streams."""
+        positions = self._slot.checkpoint.positions if self._slot else []
+        return not self.original and find_lost_entries(positions, segments_by_salt) is not None
+
     def is_old_disk(self, last_epoch: int) -> bool:
         """Whether the disk is a running node's copy, or missed `last_epoch` or a later one."""
         is_old = self.original is not None or self.is_behind_memory

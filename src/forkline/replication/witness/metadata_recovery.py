@@ -598,6 +598,7 @@ class _Recovery:
             and not self._may_be_old_copy
             and local.is_log_intact(self._batches.log.replayed_segments)
             and not self._copies.nodes.get(name, self._node).damaged_before_epoch,
+            has_log=local.has_all_segments(self._batches.log.replayed_segments),
             is_current=local.is_continuous and local.is_caught_up,
             has_reached_epoch=local.has_reached_epoch,
             list_batches=self._batches.list_batches,

@@ -28,6 +28,7 @@ class JoiningDisk:
     complete_names: Collection[str]
     was_replaced: bool  # its node has been removed, or has run on another disk
     is_intact: bool  # it is no copy that may be old, and nothing shows that it has lost a write
+    has_log: bool  # its replica may count as undamaged, even if the disk is not `is_intact`
     is_current: bool  # its machine's memory proves that it has all that the node has confirmed
     has_reached_epoch: Callable[[int], bool]
     list_batches: Callable[[str], BatchSet]
@@ -103,7 +104,21 @@ def mark_lost_home(run: Run, missing: MissingDisks, home: HomeGroup) -> Run:
 
 
 def unmark_disk(run: Run, own: Run | None, disk: JoiningDisk) -> Run:
-    """Remove the marks that `disk` refutes. `run` must have the facts of its copy `own`."""
+    """Remove the marks that `disk` refutes, and note its return in the others.
+
+    `run` must have the facts of its copy `own`.
+    """
+    run = _remove_refuted_marks(run, own, disk)
+    for stream in run.streams if disk.has_log and not run.is_deleted else ():
+        missing = stream.missing_disks
+        if missing and disk.node_name in missing.epochs and _is_awaited(missing, disk):
+            names = tuple(sorted({*missing.returned_names, disk.node_name}))
+            missing = replace(missing, returned_names=names)
+            run = run.replace_stream(stream.stream_id, missing_disks=missing)
+    return run
+
+
+def _remove_refuted_marks(run: Run, own: Run | None, disk: JoiningDisk) -> Run:
     is_home = disk.layout.is_home(disk.node_name, run.run_id)
     if run.is_deleted or not (disk.is_intact and (own or is_home)):
         return run
@@ -125,7 +140,8 @@ def unmark_disk(run: Run, own: Run | None, disk: JoiningDisk) -> Run:
 
 def is_blocked(stream: Stream) -> bool:
     """Whether an unfinished `stream` needs `accept-loss` to serve without its missing disks."""
-    return len(stream.losses.keys() & stream.replicas) >= stream.majority
+    returned_names = stream.missing_disks.returned_names if stream.missing_disks else ()
+    return len((stream.losses.keys() - returned_names) & set(stream.replicas)) >= stream.majority
 
 
 def _advance_version(marked: Run, run: Run) -> Run:
@@ -197,6 +213,7 @@ def _add_disks(
     return MissingDisks(
         generation_number=(earlier or missing).generation_number,
         epochs=(earlier.epochs if earlier else {}) | epochs,
+        returned_names=earlier.returned_names if earlier else (),
     )
 
 
