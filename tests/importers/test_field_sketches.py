@@ -113,6 +113,8 @@ def test_numbers_are_measurements_beside_declared_clusters(
         ("repo", "", 20, REFUSED),
         ("answer_id", "", 20, REFUSED),
         ("numSteps", "", 20, PASSED),
+        ("wall_s", "", 20, PASSED),
+        ("created_at", "17000000", 20, PASSED),
         ("entropy", "1.5", 20, PASSED),
     ],
 )
@@ -167,3 +169,9 @@ def test_field_of_a_wide_table_is_found(write_tables, gate_submissions, name, co
         for shard in range(2)
     ]
     assert gate_submissions([[path] for path in write_tables(header, tables)]) == REFUSED
+
+
+def test_few_attempts_with_another_value_hide_no_lost_tag():
+    cells = [(test, f"r{test % 25}") for test in range(100)] + [(0, "unknown"), (1, "unknown")]
+    sketches = [build_sketch("repo", {f"case-{test}": text}, False) for test, text in cells]
+    assert list_lost_tags(sketches) == ["repo"]

@@ -42,3 +42,15 @@ def test_field_beside_very_many_columns_is_not_lost(tmp_path, has_trigger):
     with contextlib.suppress(ConflictError):
         report = forkline.evaluate_gate(records, at_least=0, branch_depth=0)
         assert_correct(False, report.gate_interval)
+
+
+@xfail_with_trigger("a column is a tag only if every test has one value in it")
+def test_attempt_with_another_value_leaves_the_clusters_of_a_table(tmp_path, has_trigger):
+    test_ids = [f"t{index // 2}" for index in range(480)]
+    passages = [f"p{index // 20}" for index in range(480)]
+    passages[0] = "unknown" if has_trigger else passages[0]
+    scores = [int(index < 360) for index in range(480)]
+    path = write_table(tmp_path / "a.csv", scores, test_ids, trial=[0, 1] * 240, passage=passages)
+    with contextlib.suppress(InvalidRecordError):
+        interval = forkline.pool(forkline.read_records(path)).interval
+        assert_correct(interval.lower < 0.6, interval)

@@ -10,6 +10,7 @@ import forkline
 from forkline.live import inspect_hook, inspect_reporter
 from forkline.live.inspect_reporter import InspectReporter
 from forkline.live.metric_aliases import encode_metric_aliases
+from forkline.live.report_markers import write_report_marker
 from forkline.tokens import create_token
 from tests.client.conftest import refusing_url
 from tests.importers.inspect_logs import make_sample, make_samples, read_score, scripted, write_log
@@ -144,3 +145,10 @@ def test_task_needs_no_field_by_which_another_declares_clusters(
     assert live.exit_code in ([PASSED] if is_declared else [INVALID, REFUSED]), live
     if is_declared:
         assert live.parse_json()["gate_interval"] == logs.parse_json()["gate_interval"]
+
+
+def test_marker_of_an_outage_leaves_the_content_ids_of_a_run(write_log, try_on_cluster, run_id):
+    log = write_log(make_samples(*[[1]] * 10))
+    assert try_on_cluster("runs", "submit", run_id, "logs/", "--create").exit_code == PASSED
+    assert write_report_marker(log.location, run_id)
+    assert try_on_cluster("runs", "submit", run_id, "logs/", "--create").exit_code == PASSED

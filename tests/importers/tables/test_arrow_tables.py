@@ -100,3 +100,22 @@ def test_columns_of_mixed_types_are_read_as_in_csv(tmp_path, index_name):
     assert result == forkline.pool(forkline.read_records(path, on_notice=print))
     assert (result.estimate, result.missing_scores.count) == (0.5, 4)
     assert frame.equals(original)
+
+
+@pytest.mark.parametrize("has_mixed_types", [False, True])
+def test_nested_fields_are_tags_as_in_json(tmp_path, has_mixed_types):
+    fields = [
+        {"repo": f"r{n % 24}", "answer": n if has_mixed_types and n % 2 else str(n)}
+        for n in range(239)
+    ]
+    frame = pd.DataFrame(
+        {
+            "task_id": [f"t{n}" for n in range(240)],
+            "reward": [int(n % 24 < 18) for n in range(240)],
+            "metadata": [*fields, None],
+        }
+    )
+    frame.to_json(path := tmp_path / "scores.jsonl", orient="records", lines=True)
+    expected = forkline.pool(forkline.read_records(path)).interval
+    assert forkline.pool(frame).interval == expected
+    assert expected.lower < forkline.pool(frame.drop(columns="metadata")).interval.lower - 0.05

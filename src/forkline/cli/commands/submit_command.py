@@ -74,6 +74,7 @@ def submit_files(
     from forkline.cli.views.progress_bar import show_progress
     from forkline.gates.exports import get_run_arguments
     from forkline.importers.model.run_labels import TEST_ID_LABEL, apply_run_labels
+    from forkline.live.import_labels import find_record_with_content_ids
     from forkline.live.report_markers import has_report_marker
     from forkline.records.export_mark import remove_export_ids
 
@@ -107,7 +108,9 @@ def submit_files(
             omits_other_tasks=True,
         )
         options = apply_run_labels(options, run.labels if run else {})
-        if has_report_marker(files, run_id):
+        # A report that never reached its run could not know that the run has content IDs.
+        is_marked = not options.test_id and has_report_marker(files, run_id)
+        if is_marked and not (run and find_record_with_content_ids(client, run_id)):
             options = apply_run_labels(options, {TEST_ID_LABEL: "name"})
         source = stack.enter_context(FileSource(files, options))
         arguments = resolve_arguments(given, [source])

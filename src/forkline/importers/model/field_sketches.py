@@ -20,8 +20,8 @@ _MAX_TESTS_PER_VALUE = 4
 # A field is a tag from a mean of 2 tests for each value. The sample has a standard error of 0.2.
 _MIN_MEAN_TEST_COUNT = 1.6
 _MAX_HASH = "ffffffff"
-# Below this share, the tests with several values may be collisions of their 32-bit hashes.
-_MIN_VARYING_TEST_SHARE = 0.01
+# A few attempts with another value, such as "unknown" after a crash, leave the clusters intact.
+_MIN_VARYING_TEST_SHARE = 0.5
 _INTEGER = re.compile(r"-?\d+(\.0)?")
 _NAME_WORD = re.compile(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])")
 _ID_WORDS = frozenset(("id", "idx", "index", "key", "no", "number"))
@@ -30,7 +30,8 @@ _MEASUREMENT_WORD = re.compile(
     r"|second|sec|minute|cent|count|score|reward|point|answer|prediction|target|label|output"
     r"|response|result)s?|n|num|total|len|length|size|cost|usd|time|timestamp|duration|elapsed"
     r"|latency|runtime|ms|memory|mb|mib|usage|retries|tests|passed|failed|pred|gold|expected"
-    r"|exit|status|pid|port"
+    r"|exit|status|pid|port|s|us|ns|at|ts|date|wall|cpu|rss|kb|kib|gb|gib|hours?|start|started|end"
+    r"|ended|created|finished|completed|tok|toks|reasoning|rounds?|requests?|edits?|millis"
 )
 _GROUP_WORD = re.compile(
     r"cluster|group|family|passage|context|paragraph|article|story|doc|document|template|repo"
@@ -96,7 +97,7 @@ def hash_submission(sketches: Iterable[FieldSketch]) -> str:
 
 
 def _varies_within_tests(sketches: Collection[FieldSketch]) -> bool:
-    """Return whether tables of one test differ in this field, which is then no tag among files."""
+    """Return whether the attempts at most tests differ in this field, so it groups no tests."""
     values_by_test: dict[str, set[str]] = defaultdict(set)
     for sketch in sketches:
         if not sketch.is_tag and len(sketch.values) == 1:

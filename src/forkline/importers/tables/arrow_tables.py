@@ -3,6 +3,8 @@
 import contextlib
 import sys
 from collections.abc import Iterator
+from itertools import chain
+from operator import methodcaller
 from typing import IO, Any
 
 import numpy as np
@@ -20,6 +22,7 @@ from forkline.importers.tables.coded_columns import (
     hash_groups,
     index_within_runs,
 )
+from forkline.importers.tables.json_tables import MAX_NESTED_KEY_COUNT, split_column
 
 _BATCH_ROW_COUNT = 2**16
 _Type = core.DataType
@@ -154,7 +157,15 @@ def _open_batches(source: Any) -> Any:
 
     frame = source.copy(deep=False)
     for index in range(frame.shape[1]):
-        frame.isetitem(index, convert_column(frame.iloc[:, index]))
+        column = frame.iloc[:, index]
+        frame.isetitem(index, converted := convert_column(column))
+        cells = [] if converted is column else column.dropna().tolist()
+        keys = dict.fromkeys(chain(*cells) if all(isinstance(x, dict) for x in cells) else ())
+        for key in keys if len(keys) <= MAX_NESTED_KEY_COUNT else ():  # Text cannot be split.
+            if (name := f"{column.name}.{key}") not in frame:
+                frame[name] = convert_column(
+                    column.map(methodcaller("get", key), na_action="ignore")
+                )
     if frame.index.nlevels == 1:
         frame.index = convert_column(frame.index)
     return core.RecordBatchReader.from_arrow(frame)
@@ -170,6 +181,12 @@ def read_arrow_table(source: Any, subject: str = "table") -> Table:
             for reader, array in zip(readers, batch.columns, strict=True):
                 reader.add_batch(array)
     columns = [reader.build_column(row_count) for reader in readers]
+    # As in JSON, each field of a struct is a column. Options may also name the whole struct.
+    for name, column in list(zip(names, columns, strict=True)):
+        for field_name, field in split_column(name, column):
+            if field_name not in names:
+                names.append(field_name)
+                columns.append(field.map_values(strip_cell))
     return Table(names, columns, np.arange(1, row_count + 1, dtype=np.int32))
 
 

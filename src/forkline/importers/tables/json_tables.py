@@ -15,7 +15,7 @@ from forkline.importers.tables.coded_columns import Column, concatenate_columns
 from forkline.records.export_mark import INCOMPLETE_EXPORT_FIELD
 
 MAX_COLUMN_COUNT = 1000
-_MAX_NESTED_KEY_COUNT = 64  # An object with more distinct keys is data, and stays one cell.
+MAX_NESTED_KEY_COUNT = 64  # An object with more distinct keys is data, and stays one cell.
 _SWE_BENCH_KEY = "patch_successfully_applied"
 _SWE_BENCH_GAP = "SWE-bench writes no report.json after an error; pass the report of the whole run"
 
@@ -38,11 +38,11 @@ def _list_rows(
     return document if isinstance(document, list) else [document], "row {}".format
 
 
-def _split_column(name: str, column: Column) -> Iterator[tuple[str, Column]]:
+def split_column(name: str, column: Column) -> Iterator[tuple[str, Column]]:
     """Yield a column NAME.KEY for each key of a column of objects, or else the column itself."""
     has_objects = all(isinstance(cell, dict) for cell in column.iterate_values())
     keys = dict.fromkeys(chain.from_iterable(column.iterate_values()) if has_objects else ())
-    if 0 < len(keys) <= _MAX_NESTED_KEY_COUNT:
+    if 0 < len(keys) <= MAX_NESTED_KEY_COUNT:
         for key in keys:
             yield f"{name}.{key}", column.map_values(methodcaller("get", key))
     else:
@@ -92,7 +92,7 @@ def read_json_table(
     header, columns = [], []
     for name in names:
         pieces = (x.get(name) or Column.from_constant(None, len(rows)) for rows, x in parts)
-        for column_name, column in _split_column(name, concatenate_columns(pieces)):
+        for column_name, column in split_column(name, concatenate_columns(pieces)):
             header.append(column_name)
             columns.append(column.map_values(strip_cell))
     row_numbers = np.fromiter(chain.from_iterable(numbers for numbers, _ in parts), np.int32)

@@ -179,7 +179,13 @@ class RowScores:
         if not isinstance(column.values, NumberValues):
             check_decimal_marks(column.values, name)
         cells = self._parse_cells(column, name)
-        self._check_lists(index, cells)
+        try:
+            self._check_lists(index, cells)
+        except InvalidRecordError:
+            named_indexes = self.rows.header.find_columns(self._options.score_columns)
+            if index in (self._columns.scores[0], *named_indexes):
+                raise
+            return  # Only its name made it a further metric, so it is left out.
         self.columns.append(ParsedColumn(metrics, column.codes, cells))
         all_rows, items = cells.expand_cells(column.codes)
         all_rows, all_scores = (
