@@ -5,7 +5,7 @@ from scipy import stats
 
 from forkline import compare
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
-from tests.known_issues.interval_coverage import assert_coverage
+from tests.known_issues.interval_coverage import assert_coverage, assert_rare_misses
 from tests.pooling.scores.score_builders import build_record, name_scores
 
 
@@ -67,3 +67,16 @@ def test_compared_costs_on_a_scale_of_grades_allow_for_outliers(has_trigger):
         miss_count += compare(*runs).interval.upper < 0
 
     assert_correct(miss_count <= stats.binom.ppf(0.999, 200, 0.025), miss_count)
+
+
+@xfail_with_trigger("most runs of 100 tests sample at most one of these attempts")
+def test_costs_with_rare_attempts_at_six_times_the_mean_are_covered(has_trigger):
+    factor = 6 if has_trigger else 1
+
+    def is_missed(rng):
+        costs = 0.35 * np.exp(rng.normal(0, 0.3, 100) + rng.normal(0, 0.1, (2, 100)))
+        costs[0] *= np.where(rng.random(100) < 0.01, factor, 1) / (0.99 + 0.01 * factor)
+        runs = ([build_record(0, name_scores(row))] for row in costs.tolist())
+        return compare(*runs).interval.upper < 0
+
+    assert_rare_misses(is_missed, 200)

@@ -9,7 +9,7 @@ from scipy import stats
 
 from calibration.score_copies import COPY_DESIGNS
 from calibration.score_designs import Effects, ScoreDesign
-from forkline import Record, pool
+from forkline import Record, compare, pool
 from tests.cli.commands.test_gate_bounds import CRASHED_TESTS, PASSED_TESTS, omit_tests
 from tests.cli.gate_inputs import BASELINE, WORSE, build_records
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
@@ -206,17 +206,11 @@ def test_one_mean_of_few_normal_scores_with_a_range_is_near_student_width(has_tr
     assert_width((interval.upper - interval.lower) / student_width, 1.25, 1.5)
 
 
-@xfail_with_trigger(
-    "a known variance with many digits looks like the estimated one of shifted costs"
-)
-def test_stated_precision_on_shared_tests_is_near_the_normal_width(has_trigger):
-    precision = 50 / (0.73 * 0.27) if has_trigger else 254
-    error, evidence = precision**-0.5, {"test_case": [f"t{n}" for n in range(50)]}
-    estimates = 0.73 + 0.6 * error * np.random.default_rng(0).normal(size=8)
-    fields = {"precision": precision, "sample_count": 50, "evidence": evidence}
-    records = [
-        fields | {"worker_id": f"w{n}", "estimate": x} for n, x in enumerate(estimates.tolist())
-    ]
-    interval = pool(records).interval
-    ratio = (interval.upper - interval.lower) / (2 * 1.96 * error)
+@xfail_with_trigger("skewed grades up to 5 may be costs with rare outliers")
+def test_comparison_of_grades_up_to_five_is_near_student_width(has_trigger):
+    scores = np.random.default_rng(0).binomial(5, 0.2, (2, 100))
+    runs = [[build_record(0, {f"t{n}": x for n, x in enumerate(row)})] for row in scores.tolist()]
+    interval = compare(*runs, score_range=None if has_trigger else (0, 5)).interval
+    expected = stats.ttest_rel(*scores).confidence_interval()
+    ratio = (interval.upper - interval.lower) / (expected.high - expected.low)
     assert_correct(ratio < 1.5, ratio)
