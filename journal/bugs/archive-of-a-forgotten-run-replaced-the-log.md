@@ -11,6 +11,9 @@ This needs no evidence of a restore, unlike the [marks at a start](new-run-conta
 
 **Cost.** After a restart, a replica reads the archives of closed streams, and of archived ones whose batches its log still has, once each.
 
-**Limit.** A replica that has missed the whole new run keeps the old file until a read or a scrub compares it. A majority has the right one by then.
+**A replica that had missed the whole new run** kept the old file, and the status passed. An independent tester (a model) then lost the run with the other two disks. Creation tags had widened that gap, because the forgotten batches no longer caused a verification.
+A node whose complete copy of the metadata first stores a run now marks that run's existing files, so each counts only after a check against its digest (`test_forgotten_archives.py`). A tag in the file's name was not chosen, because it changes every new archive's name.
+
+**Limit.** If that copy of the metadata is itself being refilled when the new run arrives, the old file stays until a read or a scrub compares it.
 
 **Test.** `test_archive_of_a_forgotten_run_does_not_replace_the_log` in `tests/replication/recovery/test_later_files.py`.

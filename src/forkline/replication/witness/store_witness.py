@@ -455,6 +455,7 @@ class Witness:
         ]
         if len(changes) >= MIN_BULK_RUN_COUNT:
             self.tokens.pause_covering()
+        await self._distrust_archives([run for key, run in new_runs.items() if key not in stored])
         if changes or fields:
             witnessed_runs = [latest[key] for key in new_runs if copies[key] or key in stored]
             await self._write_copies(changes, witnessed_runs, nodes, fields)
@@ -465,6 +466,18 @@ class Witness:
                 listener(latest[run_id])
         await self._markers.remove_markers(key for key, run in latest.items() if run.is_deleted)
         return latest
+
+    async def _distrust_archives(self, unknown_runs: list[Run]) -> None:
+        """Have the files that an earlier process left for `unknown_runs` verified before any use.
+
+        A complete table has the run of each archive, so these may be of forgotten runs with the
+        same IDs.
+        """
+        archives = self._archives
+        runs = unknown_runs if self.copies.header.is_complete else ()
+        stream_ids = (stream.stream_id for run in runs for stream in run.streams)
+        paths = {archives.get_path(key) for key in stream_ids if archives.is_inherited(key)}
+        await archives.mark_paths_damaged(paths)
 
     async def _write_copies(
         self,

@@ -2,7 +2,8 @@
 
 import asyncio
 
-from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
+import pytest
+
 from tests.replication.recovery.test_later_files import copy_over_newer_files
 from tests.replication.recovery.test_overwritten_directories import cut_power
 from tests.simulator.disk_steps import has_record
@@ -10,10 +11,10 @@ from tests.simulator.steps import create_run, seal_run, start_machines, submit_r
 from tests.simulator.unchecked_steps import get_cluster_status, simulate, stop_cleanly
 
 
-@xfail_with_trigger("the name of an archive has no tag of its run's creation")
-def test_archive_of_a_forgotten_run_is_no_copy_of_a_new_one(has_trigger):
+@pytest.mark.parametrize("was_sealed", [False, True])
+def test_archive_of_a_forgotten_run_is_no_copy_of_a_new_one(was_sealed):
     async def steps(cluster):
-        async def fill_run(indexes=range(5), is_sealed=has_trigger):
+        async def fill_run(indexes=range(5), is_sealed=was_sealed):
             await create_run(machine)
             await submit_records(machine, indexes)
             if is_sealed:
@@ -28,6 +29,7 @@ def test_archive_of_a_forgotten_run_is_no_copy_of_a_new_one(has_trigger):
         await start_machines([third])
         await asyncio.sleep(60)
         status = await get_cluster_status(machine)
-        assert_correct(has_record(third, 5, "") or not status.is_healthy, "the status passes")
+        assert has_record(third, 5, "archives")
+        assert status.is_healthy
 
     simulate(steps)
