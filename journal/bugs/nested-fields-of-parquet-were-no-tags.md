@@ -16,7 +16,7 @@
 |---|---|---|
 | [Numbered clusters](numbered-clusters-lost-across-submissions.md) | Two attempts with `repo=unknown` switched off the check of lost clusters, so a gate passed | Over half of the tests must differ, and not 1% |
 | The same | Integers under `wall_s` or `created_at` refused a run | More words name a measurement |
-| [Lists of flags](list-of-flags-read-as-repeats.md) | A list in an unselected column refused the table | That column is left out |
+| [Lists of flags](list-of-flags-read-as-repeats.md) | A list in an unselected column refused the table | That column is left out, also if its flags are equal. Otherwise only the files without a failure kept the metric, which then showed 1.0 |
 | [The marker of an outage](completed-live-run-matched-other-questions.md) | It selected names in a run with content IDs | A readable run's records decide |
 
 **Open.** In one command, a column with an unknown name is still no tag if two attempts at one test differ in it. Keeping its smallest value was considered and not built: a run could then be sliced by a status, which gates now refuse.

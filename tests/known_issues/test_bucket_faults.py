@@ -1,7 +1,11 @@
 """Faults of the bucket, or beside it, that block work or pass the status."""
 
 import asyncio
+from contextlib import suppress
 
+from forkline.archives.tier.object_holds import Hold
+from forkline.errors import ObjectStoreError
+from forkline.metadata.model import encode_value
 from tests.archives.tier.test_object_holds import start_as_copy
 from tests.archives.tier.test_saved_pins import lose_history, promote_cluster, unpin_run
 from tests.archives.tier.test_unreadable_objects import list_errors, refuse_reads
@@ -10,7 +14,7 @@ from tests.known_issues.expected_failures import (
     xfail_with_trigger,
 )
 from tests.simulator.client import read_export
-from tests.simulator.object_store import OPERATIONS
+from tests.simulator.object_store import LAYOUT, OPERATIONS
 from tests.simulator.steps import (
     RUN_ID,
     call_ingress,
@@ -121,3 +125,29 @@ def test_only_node_repeats_an_upload_that_is_unreadable_from_the_start(has_trigg
         assert_correct(get_stored_run(cluster).streams[0].stored_object, list_errors(cluster))
 
     simulate(steps, 1, replication_factor=1, archive_cache_bytes=2**30)
+
+
+@xfail_with_trigger("a hold that the bucket refuses looks like an original that is gone")
+def test_promoted_copy_leaves_the_archives_of_an_original_without_writes(has_trigger):
+    """After the copy's claim, the test writes the hold as the running original does."""
+
+    async def steps(cluster):
+        machine, bucket = cluster.machines[0], cluster.bucket
+        await create_sealed_run(machine)
+        await start_as_copy(cluster)
+        cluster.checker.runs[RUN_ID].stored_states.add("deleted")  # permits the objects' deletion
+        former_claim = bucket.objects[LAYOUT.claim_key]
+        promotion = asyncio.create_task(promote_cluster(machine))
+        while bucket.objects[LAYOUT.claim_key] == former_claim:
+            await asyncio.sleep(0.01)
+        await asyncio.sleep(0.5)
+        bucket.refused_operations = {"write"} if has_trigger else set()
+        with suppress(ObjectStoreError):
+            key = f"{LAYOUT.hold_directory}/former-owner-1"
+            await bucket.write_object(key, encode_value(Hold(10.0**11)))
+        await promotion
+        await delete_run(machine)
+        await asyncio.sleep(30)
+        assert_correct(bucket.list_archive_keys(), "the original's only archive is deleted")
+
+    simulate(steps, archive_cache_bytes=0)

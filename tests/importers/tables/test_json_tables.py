@@ -113,8 +113,9 @@ def test_list_of_scores_or_of_equal_flags_holds_repeats(tmp_path, name, cell, ex
     assert pool_files(write_lists(tmp_path / "a.jsonl", name, cell))[0].estimate == expected
 
 
-def test_list_of_flags_in_an_unselected_column_is_left_out(tmp_path):
-    rows = ({"id": f"t{n}", "score": n % 2, "passed": [True, False]} for n in range(20))
+@pytest.mark.parametrize("flags", [[True, False], [True, True], [True]])
+def test_list_of_flags_in_an_unselected_column_is_left_out(tmp_path, flags):
+    rows = ({"id": f"t{n}", "score": n % 2, "passed": flags} for n in range(20))
     (path := tmp_path / "a.jsonl").write_text("\n".join(map(json.dumps, rows)))
     result, _ = pool_files(path, metric="score")
     assert (result.estimate, list(result.metrics)) == (0.5, ["score"])

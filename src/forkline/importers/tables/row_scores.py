@@ -2,6 +2,7 @@
 
 import functools
 import math
+from collections.abc import Iterator
 from itertools import chain
 from typing import Any, NamedTuple
 
@@ -147,23 +148,33 @@ class RowScores:
         numbers[is_special.repeat(counts)] = items
         return ScoreCells(counts, numbers)
 
-    def _check_lists(self, index: int, cells: ScoreCells) -> None:
-        """Refuse a list of unequal flags, unless the caller has said that rows have repeats.
+    def _iterate_flag_lists(self, index: int, cells: ScoreCells) -> Iterator[tuple[int, bool]]:
+        """Yield the code of each list of flags that are no declared repeats, and if they differ.
 
         It may hold the unit tests of one attempt, whose mean is above the rate of passed attempts.
         """
         if self._options.has_planned_repeats or ROW_COLUMN in self._options.repeat_columns:
             return
-        if self.rows.header.normalized_names[index] == DEFAULT_METRIC:
-            return  # As in a record, a list of scores holds repeats.
         table, ends = self.rows.table, cells.counts.cumsum()
-        column, is_verdict = table.columns[index], is_verdict_column(table.header[index])
-        for code in np.flatnonzero(cells.counts > 1).tolist():
-            numbers = cells.numbers[ends[code] - cells.counts[code] : ends[code]].tolist()
-            if {x for x in numbers if not math.isnan(x)} != {0, 1}:
+        values, is_verdict = table.columns[index].values, is_verdict_column(table.header[index])
+        # As in a record, a list of scores holds repeats.
+        is_default = self.rows.header.normalized_names[index] == DEFAULT_METRIC
+        for code, cell in enumerate(
+            () if is_default or isinstance(values, NumberValues) else values
+        ):
+            if not isinstance(cell, list):
                 continue
-            has_numbers = any(_read_number(item) in (0, 1) for item in column.values[code])
-            if is_verdict or not has_numbers:
+            numbers = cells.numbers[ends[code] - cells.counts[code] : ends[code]].tolist()
+            present = {x for x in numbers if not math.isnan(x)}
+            has_numbers = any(_read_number(item) in (0, 1) for item in cell)
+            if present and present <= {0, 1} and (is_verdict or not has_numbers):
+                yield code, len(present) > 1
+
+    def _check_lists(self, index: int, cells: ScoreCells) -> None:
+        """Refuse a list of unequal flags. Equal ones give the same score under either reading."""
+        table, column = self.rows.table, self.rows.table.columns[index]
+        for code, are_unequal in self._iterate_flag_lists(index, cells):
+            if are_unequal:
                 raise InvalidRecordError(
                     f"{table.get_position(int(np.argmax(column.codes == code)))}: "
                     f"{table.header[index]} {column.values[code]!r:.100} may hold the results of "
@@ -179,13 +190,11 @@ class RowScores:
         if not isinstance(column.values, NumberValues):
             check_decimal_marks(column.values, name)
         cells = self._parse_cells(column, name)
-        try:
+        named_indexes = self.rows.header.find_columns(self._options.score_columns)
+        if index in (self._columns.scores[0], *named_indexes):
             self._check_lists(index, cells)
-        except InvalidRecordError:
-            named_indexes = self.rows.header.find_columns(self._options.score_columns)
-            if index in (self._columns.scores[0], *named_indexes):
-                raise
-            return  # Only its name made it a further metric, so it is left out.
+        elif any(self._iterate_flag_lists(index, cells)):
+            return  # Also for equal flags, or only the files without a failure would have it.
         self.columns.append(ParsedColumn(metrics, column.codes, cells))
         all_rows, items = cells.expand_cells(column.codes)
         all_rows, all_scores = (
