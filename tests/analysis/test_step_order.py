@@ -85,3 +85,12 @@ def test_any_spellings_sort_by_their_numbers_and_no_order_of_versions_is_guessed
         else:
             with pytest.raises(InvalidRequestError, match="versions with a v"):
                 sort_steps(shuffled)
+
+
+@pytest.mark.parametrize(
+    "prefix", ["abc123e", "run-ab12f32e", "run-fe5c0e3dfa4249c6bb9ce818776e322e"]
+)
+def test_last_letter_of_a_hash_starts_no_exponent(prefix):
+    steps = [f"{prefix}-{number}" for number in (0, 1, 2, 10)]
+    runs = [AnalyzedRun(step, step) for step in reversed(steps)]
+    assert [run.step for run in sort_by_step(runs, "step")] == steps

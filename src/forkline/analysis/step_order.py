@@ -24,6 +24,8 @@ _AMBIGUOUS_DATE = re.compile(r"\d\d?([-/.])\d\d?\1\d{4}(?!\d)|\d\d?/\d\d?/\d\d(?
 _AMBIGUOUS_POINT = re.compile(r"(?<![\d.])[1-9]\d{0,2}\.\d{3}(?!\d)")
 # Directly after a letter, as in s1e9, the e may start the number of an epoch.
 _AMBIGUOUS_EXPONENT = re.compile(r"(?<=[a-z])(\d+)e(?=\d)")
+# An abbreviated commit or a UUID. Its e starts no exponent, also not in abc123e-2.
+_HASH = re.compile(r"(?<![a-z\d])(?=\d*[a-f]\d*[a-f])[a-f\d]{7,}(?![a-z\d])")
 _MULTIPLIERS = {"": 1, "k": 10**3, "m": 10**6, "b": 10**9}
 
 
@@ -35,7 +37,8 @@ class ParsedStep(NamedTuple):
 
 
 def _normalize_step(text: str) -> str:
-    return _THOUSANDS_SEPARATOR.sub("", text.strip().casefold())
+    text = _HASH.sub(lambda match: match[0].replace("e", "x"), text.strip().casefold())
+    return _THOUSANDS_SEPARATOR.sub("", text)
 
 
 def parse_step(text: str) -> ParsedStep:
