@@ -7,19 +7,19 @@ Conversely, sampling workers that lost 2% of their attempts lacked most of them,
 
 **Cause.** Whether the workers had equal sizes decided between comparing totals and counting each test's trials. Lost shards leave equal sizes, and small losses of samples do not.
 
-**Fix.** Totals are compared if either side is shown to sample the suite, or if even workers have shared and private tests. The two cases now pass 0 of 40 and 30 of 30.
-
-**What failed.** These are the passes in 2,400 gates each of a worse and a better model, on the tester's 1,200 random designs, which also chose the rule:
+**This bug is open.** Three rules were tried. Each compares totals only if either side is shown to sample the suite. These are their passes in 2,400 gates each of a worse and a better model,
+on the tester's 1,200 random designs:
 
 | Rule | Worse model | Better model |
 |---|--:|--:|
-| Before | 60 | 1,130 |
-| Without the exception for shared and private tests | 60 | 1,082 |
+| None | 60 | 1,130 |
+| That rule | 60 | 1,082 |
 | Also for whole workers beside common tests | 59 | 1,056 |
-| **The fix** | 60 | 1,136 |
+| Except if even workers have shared and private tests | 60 | 1,136 |
 
-Only the third row finds lost shards beside common tests, where a worse model still passes 11 of 40. It leaves many sound comparisons of such runs inconclusive.
+The last passed 0 of 40 and 30 of 30 in the two cases. It was committed as 5130a329, and **undone**: those designs had chosen it, and a second tester's showed regressions in both directions.
+Beside a sampled baseline, a worse model with omitted failures passed 15 to 17 of 30 gates, against none before. Complete samples with job IDs as trials, and 2.5 epochs of shards, passed a far better model in none of 30, against all.
 
-**Cost.** Three of those designs, with sampled tests, arbitrary trial names and copies or losses, became inconclusive.
+**Left to try.** Tell a gap in the trials' numbers from trials without numbers, and count the gap as lost workers whatever the other side has. The survey reports both alike.
 
-**Tests.** `tests/gates/test_known_suites.py`; `tests/known_issues/test_lost_shards.py` shows what is left.
+**Tests.** `tests/known_issues/test_lost_shards.py`.

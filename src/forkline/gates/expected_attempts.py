@@ -305,11 +305,9 @@ class _RunAttempts:
             # Such totals differ by chance, and `count_short_workers` compares the sizes instead.
             lack_limit = self._bound_lack_of_workers(other)
             absent = self._spread_trials(min(count, lack_limit) - self._count_missing_trials())
-            # If neither side is shown to sample a known suite, further trials would offset a lack.
-            # Beside common tests, even workers have too few trials of the others by design.
+            # In a known suite, uneven workers lack what the totals of further ones would offset.
             is_even = self._sizes.are_whole or self._sizes.are_mostly_largest
-            has_tiers = is_even and (self._has_tiers or other._has_tiers)
-            if self._has_suite and other._has_suite and not has_tiers:
+            if self._has_suite and not is_even:
                 absent = replace(absent, is_uniform=False)
                 return max(absent, self._count_lacking_trials(max_count), key=lambda x: x.share)
             if other._samples_tests or other._samples_within_trials or not other._is_declared:
