@@ -62,3 +62,11 @@ def test_retries_of_failures_do_not_bias_the_estimate(has_trigger):
         records = [item | {"trial": "0", "retry": n} for n, item in enumerate(records)]
     estimate = pool(records).estimate
     assert_correct(estimate == pytest.approx(passes[0].mean(), abs=0.01), estimate)
+
+
+@xfail_with_trigger("20 equal clusters that lack one test have under 20 effective values")
+def test_one_test_fewer_does_not_remove_the_clusters(has_trigger):
+    indexes = range(399 if has_trigger else 400)
+    tags = name_scores([{"repo": f"r{index // 20}"} for index in indexes])
+    interval = pool([build_record(0, name_scores([n < 300 for n in indexes]), tags=tags)]).interval
+    assert_correct(interval.lower < 0.6, interval)

@@ -7,6 +7,9 @@ import pandas as pd
 import forkline
 from forkline.errors import ConflictError, InvalidRecordError
 from forkline.importers import FileSet
+from tests.importers.harness_files import write_harness_output
+from tests.importers.inspect_logs import make_sample
+from tests.known_issues.commands import PASSED
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 
 TEST_IDS = [f"{index}-case" for index in range(20)]
@@ -54,3 +57,22 @@ def test_attempt_with_another_value_leaves_the_clusters_of_a_table(tmp_path, has
     with contextlib.suppress(InvalidRecordError):
         interval = forkline.pool(forkline.read_records(path)).interval
         assert_correct(interval.lower < 0.6, interval)
+
+
+@xfail_with_trigger("each tool's logs identify a question by other fields")
+def test_data_set_of_two_harnesses_does_not_count_twice(
+    write_log, try_command, tmp_path, has_trigger
+):
+    """In the control, both logs are of Inspect AI. Their task names differ in either case."""
+    values = [0, 1] * 10
+    samples = [make_sample([value], f"quiz {index}") for index, value in enumerate(values)]
+    write_log(samples, name="first")
+    if has_trigger:
+        write_harness_output(tmp_path / "logs" / "harness", {"quiz": values})
+    else:
+        write_log(samples, name="second")
+    result = try_command("pool", "logs/", "--json")
+    if "hold the same tests" not in result.stderr:
+        assert result.exit_code == PASSED, result.stderr
+        test_count = result.parse_json()["design"]["test_count"]
+        assert_correct(test_count == len(values), test_count)

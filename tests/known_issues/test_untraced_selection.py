@@ -3,7 +3,7 @@
 import contextlib
 
 import forkline
-from forkline.errors import ConflictError
+from forkline.errors import ConflictError, InvalidRecordError
 from forkline.importers import ImportOptions
 from tests.importers.table_files import change_directory, pool_files, write_table
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
@@ -47,3 +47,24 @@ def test_equal_tables_of_two_jobs_both_count(has_trigger):
         )
     estimate = forkline.pool(records).estimate
     assert_correct(estimate < 0.34, estimate)
+
+
+@xfail_with_trigger("without their retry numbers, last attempts have the rows of first attempts")
+def test_table_of_only_last_attempts_passes_no_worse_model(has_trigger):
+    """Half of the first attempts fail, and half of their retries pass."""
+    rows = [(f"t{n}", int(n % 4 > 0), int(n % 4 < 2)) for n in range(200)]
+    header = "id score" if has_trigger else "id score retry"
+    path = write_table("a.csv", header, [row[: len(header.split())] for row in rows])
+    with contextlib.suppress(ConflictError):
+        report = forkline.evaluate_gate(forkline.read_records(path), at_least=0.6)
+        assert_correct(report.decision != "pass", report.gate_interval)
+
+
+@xfail_with_trigger("with one row for each test, an unknown metric name looks like a data set's")
+def test_unknown_metric_name_does_not_slice_the_tests(has_trigger):
+    metric = "oikein" if has_trigger else "correct"
+    rows = [(f"t{n}", metric if n < 70 else "error", 1) for n in range(100)]
+    path = write_table("a.csv", "id dataset score", rows)
+    with contextlib.suppress(InvalidRecordError):
+        result = pool_files(path, where={"dataset": metric})
+        assert_correct(result.missing_scores, result.estimate)

@@ -214,3 +214,17 @@ def test_comparison_of_grades_up_to_five_is_near_student_width(has_trigger):
     expected = stats.ttest_rel(*scores).confidence_interval()
     ratio = (interval.upper - interval.lower) / (expected.high - expected.low)
     assert_correct(ratio < 1.5, ratio)
+
+
+@xfail_with_trigger("skewed grades without a range may be costs with rare outliers")
+@pytest.mark.parametrize(
+    ("shapes", "is_compared"), [((2, 5), False), ((1, 8), True)], ids=["f1", "low_rouge"]
+)
+def test_skewed_fractions_are_near_student_width(shapes, is_compared, has_trigger):
+    scores = np.random.default_rng(0).beta(*shapes, (2, 100))
+    a, b = ([build_record(0, name_scores(row))] for row in scores.tolist())
+    options = {} if has_trigger else {"score_range": (0, 1)}
+    result = compare(a, b, **options) if is_compared else pool(a, **options)
+    expected = stats.ttest_1samp(scores[0] - scores[1] * is_compared, 0).confidence_interval()
+    ratio = get_width(result.interval) / np.ptp(expected)
+    assert_correct(ratio < 1.5, ratio)
