@@ -8,7 +8,7 @@ from forkline import pool
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 from tests.known_issues.interval_coverage import assert_coverage
 from tests.pooling.means.coverage import MIN_COVERAGE, measure_mean_coverage, summarize_rows
-from tests.pooling.scores.score_builders import build_record, name_scores
+from tests.pooling.scores.score_builders import build_record, get_width, name_scores
 
 
 @xfail_with_trigger("a rerun of a low shard regresses to the mean, and counts like its first run")
@@ -70,3 +70,16 @@ def test_one_test_fewer_does_not_remove_the_clusters(has_trigger):
     tags = name_scores([{"repo": f"r{index // 20}"} for index in indexes])
     interval = pool([build_record(0, name_scores([n < 300 for n in indexes]), tags=tags)]).interval
     assert_correct(interval.lower < 0.6, interval)
+
+
+@xfail_with_trigger("copies that differ by any noise look like further forks")
+def test_noisy_copies_of_forks_do_not_narrow_the_interval(has_trigger):
+    rng = np.random.default_rng(0)
+    rows = rng.normal(rng.normal(size=(4, 1)), 1, (4, 50))
+    copies = rng.normal(np.tile(rows, (4, 1)), 0.001 * has_trigger)
+    records = [
+        build_record(n, name_scores(row), "s", f"f{n}")
+        for n, row in enumerate([*rows.tolist(), *copies.tolist()])
+    ]
+    ratio = get_width(pool(records).interval) / get_width(pool(records[:4]).interval)
+    assert_correct(ratio > 0.85, ratio)
