@@ -32,6 +32,7 @@ class S3Server:
     def __init__(self, monkeypatch: pytest.MonkeyPatch) -> None:
         self.refused_methods: set[str] = set()
         self.refused_read_prefixes: tuple[str, ...] = ()  # of keys below `url`
+        self.refused_write_suffixes: tuple[str, ...] = ()  # of keys
         self.is_responsive = threading.Event()
         self.is_responsive.set()
         self._application = create_backend_app("s3")
@@ -62,8 +63,10 @@ class S3Server:
         self.is_responsive.wait()
         method = environment["REQUEST_METHOD"]
         key = environment["PATH_INFO"].removeprefix(self.url.removeprefix("s3:/") + "/")
-        if method in self.refused_methods or (
-            method == "GET" and key.startswith(self.refused_read_prefixes)
+        if (
+            method in self.refused_methods
+            or (method == "GET" and key.startswith(self.refused_read_prefixes))
+            or (method == "PUT" and key.endswith(self.refused_write_suffixes))
         ):
             start_response("403 Forbidden", [("Content-Length", str(len(REFUSAL_BODY)))])
             return [REFUSAL_BODY.encode()]

@@ -94,7 +94,7 @@ class ObjectServer:
         if key.endswith(SUMMARY_SUFFIX):  # several replicas can upload one summary
             is_same = self._written_contents.get(key, content) == content
             self._check(is_same, f"{key} is written twice, with different bytes")
-        elif key != LAYOUT.claim_key and not key.startswith(LAYOUT.hold_directory):
+        elif key != LAYOUT.claim_key and not key.startswith(f"{HOLDS_DIRECTORY}/"):
             self._check(key not in self._written_contents, f"{key} is written twice")
         self._written_contents[key] = content
         await self._send_request("write", self.objects.__setitem__, key, self._transmit(content))

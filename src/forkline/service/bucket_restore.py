@@ -11,7 +11,12 @@ from collections import defaultdict
 import msgspec
 from msgspec.structs import replace
 
-from forkline.archives.tier.backup_segments import ListSegments, ReadSegment, decode_segment
+from forkline.archives.tier.backup_segments import (
+    HoldObjects,
+    ListSegments,
+    ReadSegment,
+    decode_segment,
+)
 from forkline.archives.tier.object_layout import ObjectLayout
 from forkline.backup_schema import RestoredSegment, SegmentRestoration
 from forkline.errors import ConflictError, CorruptDataError, NotFoundError, UnavailableError
@@ -79,6 +84,10 @@ async def restore_segment(lifecycle: Lifecycle, request: SegmentRestoration) -> 
     stored = {run.run_id: run for run in await registry.find_runs(others)}
     # An interrupted request can have created these.
     await _witness_runs(context, layout, [run for run in stored.values() if run.version == 1])
+    # If this request was slow, the node has found no restored run and has released its hold.
+    await context.transport.call(
+        _get_own_replica(context), HoldObjects(request.cluster_id), object, CALL_TIMEOUT_SECONDS
+    )
     for key, run in stored.items():
         if is_own and run.is_pinned and run.pin_version > others[key].pin_version:
             # The next segment has that pin, which the nodes may have just taken from an older one.

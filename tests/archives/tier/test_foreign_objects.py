@@ -104,6 +104,26 @@ def test_original_deletes_objects_only_after_the_copy_has_its_own(bucket, source
     wait_until(lambda: not list_archives(bucket, source))
 
 
+def test_restore_holds_objects_before_the_new_cluster_has_its_claim(bucket, source, open_client):
+    """A new node accepts a restore once it has its marker, and writes its claim after that."""
+    bucket.refused_write_suffixes = ("/claim",)
+    target = open_client(f"--object-store-url={bucket.url}")
+    restore_from_bucket(target, source.cluster_id)
+    assert bucket.store.list(f"holds/{source.cluster_id}").collect()
+
+
+def test_restore_creates_no_run_without_a_hold(bucket, source, open_client):
+    target = open_client(f"--object-store-url={bucket.url}")
+    segment = target.list_segments(source.cluster_id)[0]
+    bucket.refused_methods = {"PUT"}
+    body = {"cluster_id": source.cluster_id, "segment": segment}
+    reply = send_request(target.node, "POST", "/v1/cluster/restore", json=body)
+    assert reply.status_code == 503
+    assert not list(target.list_runs())
+    bucket.refused_methods = set()
+    assert restore_from_bucket(target, source.cluster_id).run_counts == {"sealed": len(RUN_IDS)}
+
+
 def test_expired_hold_delays_no_deletion(bucket, source):
     bucket.store.put(f"holds/{source.cluster_id}/copy-node", encode_value(Hold(expires_at=1.0)))
     source.delete_run(RUN_IDS[0])

@@ -5,14 +5,18 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from forkline.archives.tier.backup_segments import FIRST_PASS_NUMBER, SegmentName, encode_segment
 from forkline.archives.tier.object_holds import Hold
+from forkline.archives.tier.object_layout import ObjectLayout
 from forkline.archives.tier.object_ownership import TAKEOVER_STEP, Claim
+from forkline.backup_schema import SegmentRestoration
 from forkline.errors import ObjectStoreError, UnavailableError
 from forkline.metadata.model import decode_value, encode_value
+from forkline.service import bucket_restore
 from tests.archives.tier.test_saved_pins import promote_cluster
 from tests.simulator.metadata import SimulatedStore
 from tests.simulator.object_store import LAYOUT
-from tests.simulator.steps import RUN_ID, start_machines
+from tests.simulator.steps import RUN_ID, call_ingress, start_machines
 from tests.simulator.unchecked_steps import create_sealed_run, delete_run, simulate
 
 
@@ -136,3 +140,53 @@ def test_copy_deletes_nothing_until_the_bucket_has_its_claim():
         assert not bucket.list_archive_keys()
 
     simulate(steps, archive_cache_bytes=0)
+
+
+async def restore_empty_segment(cluster):
+    name = SegmentName(0, 1, FIRST_PASS_NUMBER).format_name(b"0")
+    original = ObjectLayout("a" * 32)
+    cluster.bucket.objects[f"{original.segment_directory}/{name}"] = encode_segment([])
+    request = SegmentRestoration(cluster_id=original.cluster_id, segment=name)
+    await call_ingress(cluster.machines[0], lambda ingress: ingress.runs.restore_segment(request))
+
+
+def test_slow_restore_returns_with_a_hold(monkeypatch):
+    async def steps(cluster):
+        create_runs = bucket_restore._create_runs
+
+        async def create_runs_after_release(*arguments):
+            while list_holds(cluster):
+                await asyncio.sleep(0.01)
+            return await create_runs(*arguments)
+
+        monkeypatch.setattr(bucket_restore, "_create_runs", create_runs_after_release)
+        await restore_empty_segment(cluster)
+        assert list_holds(cluster)
+        await asyncio.sleep(3)
+        assert not list_holds(cluster)
+
+    simulate(steps, 1, replication_factor=1, archive_cache_bytes=0)
+
+
+@pytest.mark.parametrize("is_reply_lost", [False, True])
+def test_restore_during_the_release_of_a_hold_writes_it_again(is_reply_lost):
+    async def steps(cluster):
+        bucket, deleted_keys = cluster.bucket, []
+        delete_object = bucket.delete_object
+
+        async def delete_with_fault(key):
+            await delete_object(key)
+            deleted_keys.append(key)
+            if is_reply_lost:
+                raise ObjectStoreError("the reply is lost")
+            await asyncio.sleep(0.2)
+
+        await restore_empty_segment(cluster)
+        [key] = list_holds(cluster)
+        bucket.delete_object = delete_with_fault
+        while key not in deleted_keys:
+            await asyncio.sleep(0.01)
+        await restore_empty_segment(cluster)
+        assert list_holds(cluster) == [key]
+
+    simulate(steps, 1, replication_factor=1, archive_cache_bytes=0)

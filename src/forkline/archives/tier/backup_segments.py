@@ -132,13 +132,19 @@ class ReadSegment(PeerRequest, frozen=True):
     name: str
 
 
+class HoldObjects(PeerRequest, frozen=True):
+    """Reply: None, once the bucket has the node's hold on that cluster's objects."""
+
+    cluster_id: str
+
+
 class SegmentService:
     """Reads segments for the node's ingress processes, which do not open the object store.
 
     Only a node whose bucket has the cluster's marker can tell that a segment does not exist.
 
     Args:
-        prepare_restore: Receives a cluster's ID before each read of one of its segments.
+        prepare_restore: Holds a cluster's objects, as before each read of one of its segments.
     """
 
     def __init__(
@@ -152,7 +158,14 @@ class SegmentService:
         self._prepare_restore = prepare_restore
 
     def get_handlers(self) -> Handlers:
-        return {ListSegments: self.list_segments, ReadSegment: self.read_segment}
+        return {
+            ListSegments: self.list_segments,
+            ReadSegment: self.read_segment,
+            HoldObjects: self.hold_objects,
+        }
+
+    async def hold_objects(self, request: HoldObjects) -> None:
+        await self._prepare_restore(request.cluster_id)
 
     async def list_segments(self, request: ListSegments) -> list[str]:
         await self._monitor.require_marker()

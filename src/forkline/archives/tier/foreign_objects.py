@@ -54,7 +54,7 @@ class ForeignObjectCopier:
         self._objects = objects
         self._loop = asyncio.get_running_loop()
         self._due_at = self._loop.time()
-        # When a restore last read a segment through this node, which an earlier process may have.
+        # When a restore last needed a hold of this node, which an earlier process may have written.
         self._restored_at = self._loop.time()
         self._missing_keys: set[str] = set()  # of the original's objects, at the last check
         self._needs_holds = False  # a run with another object was seen since that check began
@@ -67,10 +67,17 @@ class ForeignObjectCopier:
             self._add_originals(run)
 
     async def prepare_restore(self, cluster_id: str) -> None:
-        """Hold the objects of `cluster_id` before one of its segments is read."""
+        """Hold the objects of `cluster_id` for a restore, or raise `ObjectStoreError`.
+
+        This ignores `is_usable`, which a new node sets only after it has accepted requests.
+        """
+        try:
+            await self._holds.acquire_hold(cluster_id)
+        except ObjectStoreError as error:
+            raise ObjectStoreError(
+                f"a restore must write a hold on the objects of cluster {cluster_id}: {error}"
+            ) from None
         self._restored_at = self._loop.time()
-        self._holds.add_original(cluster_id)
-        await self._renew_holds()
 
     async def check_copier(self, request: CheckCopier) -> bool:
         return self._monitor.is_usable and not self._replica.is_storage_full()
@@ -139,14 +146,13 @@ class ForeignObjectCopier:
         # Without all runs, the index does not show that an earlier process's holds are unneeded.
         if self._is_release_due() and self._witness.has_metadata_copy:
             await self._holds.add_earlier_holds()
-        if self._is_release_due() and not self._needs_holds:
-            await self._holds.release_holds()
+        await self._holds.release_holds(lambda: self._is_release_due() and not self._needs_holds)
 
     def _is_release_due(self) -> bool:
         return self._monitor.is_usable and self._loop.time() > self._restored_at + QUIET_SECONDS
 
     async def _renew_holds(self) -> None:
-        """A bucket that refuses the hold must stop no restore. The next step tries again."""
+        """A bucket that refuses the hold must stop no copy. The next step tries again."""
         if self._monitor.is_usable:
             with suppress(ObjectStoreError):
                 await self._holds.renew_holds()

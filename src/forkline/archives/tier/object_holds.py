@@ -4,6 +4,8 @@ A restored cluster holds those of its original, and a former owner those of the 
 A hold expires unless it is renewed, so a copy that was abandoned delays deletions only for a time.
 """
 
+import asyncio
+from collections.abc import Callable
 from contextlib import suppress
 
 import msgspec
@@ -31,6 +33,7 @@ class ObjectHolds:
         self.layout = layout
         self._renewed_at: dict[str, float] = {}  # Unix time by the original's ID; 0: not written
         self._has_listed_holds = False
+        self._lock = asyncio.Lock()  # orders a restore's write of a hold and its deletion
         self._displaced_hold: tuple[str, float] | None = None  # its key and Unix time of renewal
 
     def add_original(self, cluster_id: str) -> None:
@@ -38,13 +41,23 @@ class ObjectHolds:
         if cluster_id != self.layout.cluster_id:
             self._renewed_at.setdefault(cluster_id, 0.0)
 
+    async def acquire_hold(self, cluster_id: str) -> None:
+        """Raises `ObjectStoreError` unless the bucket has this node's hold on `cluster_id`."""
+        if cluster_id != self.layout.cluster_id:
+            async with self._lock:
+                self.add_original(cluster_id)
+                await self._renew_hold(cluster_id, HOLD_SECONDS / 2)
+
     async def renew_holds(self) -> None:
+        for cluster_id in list(self._renewed_at):
+            await self._renew_hold(cluster_id, RENEWAL_SECONDS)
+
+    async def _renew_hold(self, cluster_id: str, max_age_seconds: float) -> None:
         now = self._context.get_unix_time()
-        for cluster_id, renewed_at in list(self._renewed_at.items()):
-            if abs(now - renewed_at) >= RENEWAL_SECONDS:
-                content = encode_value(Hold(now + HOLD_SECONDS))
-                await self._store.write_object(self._format_key(cluster_id), content)
-                self._renewed_at[cluster_id] = now
+        if abs(now - self._renewed_at[cluster_id]) >= max_age_seconds:
+            content = encode_value(Hold(now + HOLD_SECONDS))
+            await self._store.write_object(self._format_key(cluster_id), content)
+            self._renewed_at[cluster_id] = now
 
     async def renew_displaced_hold(self, sequence: int) -> None:
         """Hold this cluster's objects, whose claim with `sequence` a promoted copy has taken over.
@@ -71,10 +84,16 @@ class ObjectHolds:
                     self.add_original(cluster_id)
             self._has_listed_holds = True
 
-    async def release_holds(self) -> None:
+    async def release_holds(self, may_release: Callable[[], bool]) -> None:
+        """Delete the holds while `may_release`, which can turn false during a deletion."""
         for cluster_id in list(self._renewed_at):
-            await self._store.delete_object(self._format_key(cluster_id))
-            self._renewed_at.pop(cluster_id, None)
+            async with self._lock:
+                if not may_release():
+                    return
+                self._renewed_at[cluster_id] = 0.0  # a deletion that fails can still take effect
+                await self._store.delete_object(self._format_key(cluster_id))
+                if may_release():
+                    del self._renewed_at[cluster_id]
 
     async def require_no_hold(self) -> None:
         """Raise `UnavailableError` while another cluster needs this cluster's objects."""
