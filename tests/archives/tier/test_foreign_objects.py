@@ -53,6 +53,11 @@ def list_archives(bucket, client):
     return [key for key in bucket.list_archive_keys() if key.startswith(client.cluster_id)]
 
 
+def count_uploaded_streams(bucket, client):
+    """Two nodes can upload one stream if a `CheckCopier` request times out."""
+    return len({key.rpartition("/")[0] for key in list_archives(bucket, client)})
+
+
 def test_further_sights_of_restored_runs_do_not_postpone_the_copy(monkeypatch):
     async def run_steps():
         run, loop = replace(SEALED, version=1, has_foreign_objects=True), asyncio.get_running_loop()
@@ -79,7 +84,7 @@ def test_lost_objects_are_uploaded_from_the_cache_of_any_node(bucket, source, ta
     for run_id in RUN_IDS:
         assert send_request(target.cluster.nodes[0], "GET", f"/v1/runs/{run_id}/archive").is_success
     bucket.store.delete(list_archives(bucket, source))
-    wait_until(lambda: len(list_archives(bucket, target)) == len(RUN_IDS))
+    wait_until(lambda: count_uploaded_streams(bucket, target) == len(RUN_IDS))
 
 
 def test_status_fails_until_the_objects_are_copied(bucket, target):
@@ -92,13 +97,13 @@ def test_status_fails_until_the_objects_are_copied(bucket, target):
 
 def test_objects_are_copied_while_a_node_is_down(bucket, target):
     target.cluster.kill_node(2)
-    wait_until(lambda: len(list_archives(bucket, target)) == len(RUN_IDS))
+    wait_until(lambda: count_uploaded_streams(bucket, target) == len(RUN_IDS))
 
 
 def test_original_deletes_objects_only_after_the_copy_has_its_own(bucket, source, target):
     for run_id in RUN_IDS:
         source.delete_run(run_id)
-    wait_until(lambda: len(list_archives(bucket, target)) == len(RUN_IDS))
+    wait_until(lambda: count_uploaded_streams(bucket, target) == len(RUN_IDS))
     assert len(export_raw(target, RUN_IDS[0])) == len(RECORDS)
     wait_until(lambda: not bucket.store.list("holds").collect())
     wait_until(lambda: not list_archives(bucket, source))
@@ -136,7 +141,7 @@ def test_missing_or_damaged_object_keeps_no_hold(bucket, source, open_client, is
     key = list_archives(bucket, source)[0]
     bucket.store.delete(key) if is_missing else bucket.store.put(key, b"damaged")
     target = open_client(f"--object-store-url={bucket.url}")
-    restore_from_bucket(target, source.cluster_id)
+    assert restore_from_bucket(target, source.cluster_id).run_counts == {"sealed": len(RUN_IDS)}
     target.cluster_id = target.get_cluster_status().cluster_id
     for run_id in RUN_IDS:
         source.delete_run(run_id)

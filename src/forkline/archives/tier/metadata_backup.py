@@ -279,7 +279,7 @@ class MetadataBackup:
                 raise UnavailableError("the metadata store has lost a run that has changed")
             await self._runs.witness_newest(changed)
             runs = ({} if start else kept) | {run.run_id: run for run in changed}
-            position, key = await self._write_segment(position, list(runs.values()))
+            position, key = await self._write_segment(position, [*runs.values()], is_pass=False)
             new_tail = _Tail(key, runs)
         await self._commit_position(position)
         self._tail = new_tail if new_tail and len(new_tail.runs) < MAX_TAIL_RUN_COUNT else None
@@ -308,7 +308,7 @@ class MetadataBackup:
             runs += page
         if runs:
             await self._runs.witness_newest(runs)
-            position, _ = await self._write_segment(self._position, runs)
+            position, _ = await self._write_segment(self._position, runs, is_pass=True)
             await self._commit_position(replace(position, last_run_id=runs[-1].run_id))
         else:
             await self._runs.homes.audit_homes([])  # a stale store's list would be incomplete
@@ -317,11 +317,13 @@ class MetadataBackup:
         return pages
 
     async def _write_segment(
-        self, position: BackupPosition, runs: list[Run]
+        self, position: BackupPosition, runs: list[Run], *, is_pass: bool
     ) -> tuple[BackupPosition, str]:
         """Return `position` with the new segment as its newest, and that segment's key."""
         number = self._registry.generation.number
         name = SegmentName(number, position.cursor.revision, position.pass_number)
-        key = f"{self._directory}/{name.format_name(self._context.rng.randbytes(8))}"
+        # Keys order the segments of one rank. A pass reads its runs after that rank's changes.
+        nonce = bytes([is_pass]) + self._context.rng.randbytes(8)[1:]
+        key = f"{self._directory}/{name.format_name(nonce)}"
         await write_segment(self._store, key, runs)
         return replace(position, newest_name=name), key
