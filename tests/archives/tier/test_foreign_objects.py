@@ -64,9 +64,8 @@ def test_further_sights_of_restored_runs_do_not_postpone_the_copy(monkeypatch):
         witness = mock.AsyncMock()
         witness.list_foreign_runs.side_effect = lambda after, _: [] if after else [run]
         replica, monitor = SimpleNamespace(context=None), mock.AsyncMock(is_usable=False)
-        copier = foreign_objects.ForeignObjectCopier(
-            replica, witness, monitor, None, mock.Mock(), None
-        )
+        holds = mock.Mock(release_holds=mock.AsyncMock())
+        copier = foreign_objects.ForeignObjectCopier(replica, witness, monitor, None, holds, None)
         monkeypatch.setattr(copier, "_select_own_runs", mock.AsyncMock(return_value=[]))
         with mock.patch.object(loop, "time") as get_time:
             for seconds in 0, 0.6, 1.2:
