@@ -11,6 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 import forkline
+from forkline.archives.tier.object_layout import ObjectLayout
 from forkline.backup import restore_from_bucket
 from tests.archives.s3_server import CREDENTIALS, run_s3_server
 from tests.cluster.helpers import (
@@ -92,7 +93,8 @@ def test_refusing_or_silent_bucket_stops_no_seal_and_keeps_local_copies(bucket, 
         wait_for_eviction(cluster, bucket, 1)
         bucket.refused_methods = {"GET", "PUT", "POST", "DELETE"}
         create_sealed_run(client, "refused", records)
-        wait_until(lambda: str(client.get_cluster_status().problems).count("403") == 3)
+        refusal = "403, InvalidAccessKeyId"  # the random key of the marker can contain 403 too
+        wait_until(lambda: str(client.get_cluster_status().problems).count(refusal) == 3)
         reply = send_request(cluster.nodes[0], "GET", "/v1/runs/evicted/records")
         assert (reply.status_code, "InvalidAccessKeyId" in reply.text) == (503, True)
         metrics = send_request(cluster.nodes[0], "GET", "/metrics").text
@@ -161,6 +163,11 @@ def test_archives_of_an_unsealed_run_are_not_evicted(bucket, start_cluster):
 
 
 def test_new_cluster_restores_from_the_bucket_and_takes_its_own_objects(bucket, start_cluster):
+    def count_objects():
+        """Omit the archive of the original's late records, which appears after 30 s."""
+        late_directory = ObjectLayout(cluster_id).format_stream_directory("late#1")
+        return sum(not key.startswith(f"{late_directory}/") for key in bucket.list_archive_keys())
+
     original, copy = (start_cluster(n, node_arguments=build_arguments(bucket)) for n in (1, 3))
     records = generate_records(10)
     with forkline.Client(original.urls) as source, forkline.Client(copy.urls) as target:
@@ -190,7 +197,7 @@ def test_new_cluster_restores_from_the_bucket_and_takes_its_own_objects(bucket, 
         assert restore_from_bucket(target, cluster_id, ["edited"]).run_counts["sealed"] == 1
         summary = restore_from_bucket(target, cluster_id)
         assert (summary.run_counts, [*summary.failures]) == ({"sealed": 3, "deleted": 1}, ["open"])
-        assert len(bucket.list_archive_keys()) == 4
+        assert count_objects() == 4
         assert [run.run_id for run in target.list_runs("deleted")] == ["deleted"]
         assert target.get_run("late").lost_disks == ["node-0"]
         for run_id in "edited", "roster":
@@ -208,7 +215,7 @@ def test_new_cluster_restores_from_the_bucket_and_takes_its_own_objects(bucket, 
         errors = restore_from_bucket(target, cluster_id).restore_errors
         assert ([*errors], "is_pinned=False" in str(errors["edited"])) == (["edited"], True)
 
-        wait_until(lambda: len(bucket.list_archive_keys()) == 8, "the objects are copied")
+        wait_until(lambda: count_objects() == 8, "the objects are copied")
         wait_until(
             lambda: (
                 "True"
@@ -218,7 +225,7 @@ def test_new_cluster_restores_from_the_bucket_and_takes_its_own_objects(bucket, 
         source.delete_run("edited")
         target.delete_run("roster")
         wait_for_eviction(copy, bucket, 5)
-        wait_until(lambda: len(bucket.list_archive_keys()) == 5)
+        wait_until(lambda: count_objects() == 5)
         assert export_worker_ids(target, "edited") == list_worker_ids(records)
         assert export_worker_ids(source, "roster") == list_worker_ids(records)
 
