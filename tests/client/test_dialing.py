@@ -9,7 +9,14 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from forkline import AsyncClient, Client, RunNotFoundError, UnreachableError
-from forkline.client import connection_pool, delivery, dialing, host_resolver
+from forkline.client import (
+    connection_pool,
+    delivery,
+    dialing,
+    handshake_budget,
+    host_resolver,
+    node_selector,
+)
 from forkline.client.dialing import dial_host
 from forkline.metadata.member_connections import MemberConnections
 from forkline.rpc import peers as peers_module
@@ -25,6 +32,7 @@ __all__ = ["name_server"]
 
 SILENT_ADDRESS = "127.0.0.2"
 CALLERS = ["client", "peer", "etcd"]
+UNAVAILABLE = reply_with_problem(503, "unavailable")
 
 
 def run_scenario(scenario):
@@ -257,3 +265,74 @@ def test_result_is_read_past_paused_first_addresses(name_server, start_node, pau
         client = Client(f"http://{HOST}:{port}", reduce_timeout_seconds=15 * paused_count)
         with client, pytest.raises(RunNotFoundError):
             client.get_result("r1")
+
+
+def test_address_of_a_cancelled_handshake_is_tried_last(name_server):
+    """Both addresses behave like paused nodes, which accept TCP and never answer."""
+
+    async def scenario():
+        greeted_addresses = asyncio.Queue()
+
+        async def read_client_hello(reader, writer):
+            with contextlib.closing(writer), contextlib.suppress(ConnectionError):
+                await reader.readexactly(1)
+                greeted_addresses.put_nowait(writer.get_extra_info("sockname")[0])
+                await reader.read()
+
+        async with contextlib.AsyncExitStack() as stack:
+            port = 0
+            for address in name_server.addresses:
+                server = await asyncio.start_server(read_client_hello, address, port)
+                stack.callback(server.close)
+                port = server.sockets[0].getsockname()[1]
+            url = f"https://{HOST}:{port}"
+            client = await stack.enter_async_context(AsyncClient(url, failover_seconds=0.001))
+            pool = client._get_session().pool
+            for address in name_server.addresses:
+                probe = asyncio.create_task(pool.probe(url, "/healthz", 30))
+                assert await greeted_addresses.get() == address
+                await asyncio.sleep(0.01)  # at least `failover_seconds`
+                probe.cancel()
+                await asyncio.wait([probe])
+
+    name_server.addresses = ["127.0.0.1", SILENT_ADDRESS]
+    run_scenario(scenario())
+
+
+@pytest.fixture
+def reconnect_after_first_round(monkeypatch):
+    """Allow one replacement of a client's connections, after its first round, and no probe."""
+    monkeypatch.setattr(delivery, "RECONNECT_DELAY_SECONDS", 0)
+    monkeypatch.setattr(handshake_budget, "REFILL_SECONDS", (3600, 3600))
+    monkeypatch.setattr(node_selector, "RECOVERY_PROBE_INTERVAL_SECONDS", 3600)
+
+
+@pytest.mark.usefixtures("reconnect_after_first_round")
+@pytest.mark.parametrize("url_count", [1, 2])
+def test_only_a_client_with_one_url_reconnects_after_503_and_only_once(start_node, url_count):
+    """A load balancer leads a new connection to another node."""
+    nodes = [start_node(*[UNAVAILABLE] * 4, acknowledge) for _ in range(url_count)]
+    with Client([node.url for node in nodes], failover_seconds=60, timeout_seconds=600) as client:
+        assert client.submit("r1", RECORD) == RECORD.record_id
+    for node in nodes:
+        first_port, *later_ports = (request.client_port for request in node.requests)
+        assert len(set(later_ports)) == 1
+        assert (first_port != later_ports[0]) == (url_count == 1)
+
+
+@pytest.mark.usefixtures("reconnect_after_first_round")
+def test_address_that_answers_503_does_not_hide_the_second(name_server, start_node):
+    async def scenario():
+        async def refuse_requests(reader, writer):
+            with contextlib.closing(writer), contextlib.suppress(OSError, EOFError):
+                while await reader.readuntil(b"\r\n\r\n"):
+                    writer.write(UNAVAILABLE(None))
+
+        server = await asyncio.start_server(refuse_requests, SILENT_ADDRESS, port)
+        with contextlib.closing(server), pytest.raises(RunNotFoundError):
+            async with AsyncClient(f"http://{HOST}:{port}", failover_seconds=60) as client:
+                await client.get_run("r1")
+
+    port = int(start_node(reply_with_problem(404, RunNotFoundError.code)).url.rpartition(":")[2])
+    name_server.addresses = [SILENT_ADDRESS, "127.0.0.1"]
+    run_scenario(scenario())

@@ -112,8 +112,10 @@ class _NodeRoute:
         self.connections: weakref.WeakSet[NodeConnection] = weakref.WeakSet()
         self.resolved_at = math.inf  # when the first lookup of the host ended
         self.silence_seconds = options.failover_seconds
-        # By address: when a silent connection to it was last given up, until it replies again.
+        # By address: when it last answered 503 or lost a silent connection, until another reply.
         self.abandoned_at: dict[str, float] = {}
+        self.retired: weakref.WeakSet[NodeConnection] = weakref.WeakSet()  # closed once idle
+        self.retired_at = -math.inf
         self._target_prefix = self.base.path
         self._headers = f"Host: {self.base.netloc}\r\nUser-Agent: forkline-python\r\n"
         if options.token:
@@ -179,6 +181,7 @@ class ConnectionPool:
         self.handshake_timeout_seconds = fraction * READ_TIMEOUT_SECONDS
         self.cluster_id = ""
         self._is_only_probing = not urls
+        self._only_url = urls[0] if len(urls) == 1 else ""
         self._unchecked_urls = urls if len(urls) > 1 else ()
         self._identity_probes: dict[str, asyncio.Task[ApiReply | None]] = {}  # by URL
         self._options = options
@@ -197,6 +200,18 @@ class ConnectionPool:
         for route in self._routes.values():
             while route.idle and route.idle[0][1] < idle_before:
                 route.idle.popleft()[0].abort()
+
+    def retire_connections(self) -> None:
+        """Send later requests of a client with one URL over new connections.
+
+        The URL may lead to several nodes, and a load balancer chooses one for each connection. This
+        acts once in `refill_seconds`, so that an outage of all nodes costs few TLS handshakes.
+        """
+        route, now = self._routes.get(self._only_url), time.monotonic()
+        if route and now - route.retired_at >= self.handshakes.refill_seconds:
+            route.retired, route.retired_at = route.connections.copy(), now
+            while route.idle:
+                route.idle.pop()[0].abort()
 
     def can_afford_hedge(self, url: str) -> bool:
         """Return whether a request that has an attempt in flight may also be sent to `url`."""
@@ -382,7 +397,10 @@ class ConnectionPool:
         if request.is_long:
             self.handshakes.add_credit(LONG_REQUEST_CREDIT)
         chunks = [await read_chunk()]
-        route.abandoned_at.pop(connection.address, None)
+        if connection.status == 503:
+            route.abandoned_at[connection.address] = time.monotonic()
+        else:
+            route.abandoned_at.pop(connection.address, None)
         if connection.status != 429:
             self.handshakes.add_credit(1)
         is_success = connection.status < 300
@@ -399,7 +417,7 @@ class ConnectionPool:
             return classify_other_cluster(url, connection.status, cluster_id, self.cluster_id)
         if is_streamed:
             return ApiReply(url, chunks[0], connection, cluster_id=cluster_id)
-        if connection.is_reusable:
+        if connection.is_reusable and connection not in route.retired:
             route.idle.append((connection, time.monotonic()))
         else:
             connection.abort()
@@ -431,12 +449,16 @@ class ConnectionPool:
         try:
             with self.handshakes.charge_connection(pending):
                 connection = await self._connect_to_first_hop(route, pending)
+                connected_at = time.monotonic()
                 if proxy:
                     await self._open_tunnel(connection, route.base, proxy.authorization_header)
                 await connection.start_tls(context, str(route.base.hostname))
         except BaseException:
             if connection is not None:
-                route.abort_connection(connection)
+                # A cancelled `start_tls` has closed the transport, so `is_silent` is false.
+                if time.monotonic() - connected_at >= route.silence_seconds:
+                    route.abandoned_at[connection.address] = time.monotonic()
+                connection.abort()
                 if 300 <= connection.status < 500:
                     return classify_reply(url, connection.status, connection.headers, b"")
             raise

@@ -33,6 +33,8 @@ MAX_LOST_ATTEMPTS = 2  # further ones, which stay open in case their reply is me
 # A proxy or a NAT can lose one connection while its node answers probes. Only a second attempt
 # tells that from a long reduce, so a request is repeated after this long, and at doubling delays.
 REPEAT_DELAY_SECONDS = 3.0
+# A request that still gets 503 after this long may have reached only one node behind its URL.
+RECONNECT_DELAY_SECONDS = 3.0
 STREAM_RESUME_SECONDS = 1.5  # longer than RESUME_SECONDS, because a stream cannot be repeated
 MAX_NODES_PER_ROUND = 5
 MAX_BACKOFF_SECONDS = 2.0
@@ -594,6 +596,9 @@ class _Delivery:
             ):
                 self._has_logged_refusal = True  # Its deadline is minutes away.
                 logger.warning("%s is retried after: %r", self._request.path, str(failure.error))
+            is_overdue = time.monotonic() - self._started_at >= RECONNECT_DELAY_SECONDS
+            if is_overdue and isinstance(failure.error, UnavailableError):
+                self._session.pool.retire_connections()
             self._cluster_window.record_success()
             self._run_window.record_failure(failure.error, sent_at, failure.retry_after_seconds)
         elif not self._attempts:
