@@ -94,3 +94,11 @@ def test_last_letter_of_a_hash_starts_no_exponent(prefix):
     steps = [f"{prefix}-{number}" for number in (0, 1, 2, 10)]
     runs = [AnalyzedRun(step, step) for step in reversed(steps)]
     assert [run.step for run in sort_by_step(runs, "step")] == steps
+
+
+@pytest.mark.parametrize(
+    "steps", [["e1b500", "e1b1000", "e2b500", "e2b1000"], ["e9b500", "e10b500", "e11b500"]]
+)
+def test_epochs_and_batches_of_any_length_have_one_pattern(steps):
+    runs = [AnalyzedRun(step, step) for step in reversed(steps)]
+    assert [run.step for run in sort_by_step(runs, "step")] == steps

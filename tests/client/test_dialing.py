@@ -18,6 +18,7 @@ from forkline.client import (
     node_selector,
 )
 from forkline.client.dialing import dial_host
+from forkline.client.http_connection import NodeConnection
 from forkline.metadata.member_connections import MemberConnections
 from forkline.rpc import peers as peers_module
 from forkline.rpc.peers import Peers
@@ -335,4 +336,24 @@ def test_address_that_answers_503_does_not_hide_the_second(name_server, start_no
 
     port = int(start_node(reply_with_problem(404, RunNotFoundError.code)).url.rpartition(":")[2])
     name_server.addresses = [SILENT_ADDRESS, "127.0.0.1"]
+    run_scenario(scenario())
+
+
+def test_handshake_of_an_aborted_connection_raises_a_connection_error():
+    """`ConnectionPool.close` aborts the connections of concurrent calls."""
+
+    async def scenario():
+        async def abort_after_client_hello(reader, writer):
+            with contextlib.closing(writer), contextlib.suppress(ConnectionError):
+                await reader.readexactly(1)
+                connection.abort()
+                await reader.read()
+
+        server = await asyncio.start_server(abort_after_client_hello, "127.0.0.1", 0)
+        with contextlib.closing(server):
+            loop, address = asyncio.get_running_loop(), server.sockets[0].getsockname()
+            _, connection = await loop.create_connection(NodeConnection, *address)
+            with pytest.raises(ConnectionError):
+                await connection.start_tls(ssl.create_default_context(), HOST)
+
     run_scenario(scenario())

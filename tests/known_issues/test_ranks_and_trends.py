@@ -3,10 +3,12 @@
 import pytest
 
 import forkline
+from forkline.analysis.gate_queries import AnalyzedRun
+from forkline.analysis.step_order import sort_by_step
 from tests.analysis.score_series import build_worker_runs
 from tests.cli.gate_inputs import create_run
 from tests.gates.worker_designs import draw_sampled_run
-from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
+from tests.known_issues.expected_failures import assert_correct, expect_no_error, xfail_with_trigger
 
 
 def build_run(percentage, extra_name="t", extra_count=0):
@@ -67,3 +69,11 @@ def test_trend_of_sampled_runs_decides_with_one_undrawn_test(has_trigger):
             scores[other_test] = scores.pop("t0-0")
     trend = forkline.find_regressions(runs)
     assert_correct(trend.is_conclusive, trend.checkpoints[1].missing)
+
+
+@xfail_with_trigger("as versions, 0.5 would precede 0.25")
+def test_fractional_epochs_are_ordered(has_trigger):
+    steps = ["0.25", "0.5", "0.75", "1.0"] if has_trigger else ["0.25", "0.50", "0.75", "1.00"]
+    with expect_no_error(forkline.InvalidRequestError):
+        runs = sort_by_step([AnalyzedRun(step, step) for step in reversed(steps)], "epoch")
+    assert [run.step for run in runs] == steps

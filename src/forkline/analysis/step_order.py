@@ -26,6 +26,7 @@ _AMBIGUOUS_POINT = re.compile(r"(?<![\d.])[1-9]\d{0,2}\.\d{3}(?!\d)")
 _AMBIGUOUS_EXPONENT = re.compile(r"(?<=[a-z])(\d+)e(?=\d)")
 # An abbreviated commit or a UUID. Its e starts no exponent, also not in abc123e-2.
 _HASH = re.compile(r"(?<![a-z\d])(?=\d*[a-f]\d*[a-f])[a-f\d]{7,}(?![a-z\d])")
+_EXPONENT_LETTER = re.compile(r"(?<=\d)e")
 _MULTIPLIERS = {"": 1, "k": 10**3, "m": 10**6, "b": 10**9}
 
 
@@ -37,7 +38,7 @@ class ParsedStep(NamedTuple):
 
 
 def _normalize_step(text: str) -> str:
-    text = _HASH.sub(lambda match: match[0].replace("e", "x"), text.strip().casefold())
+    text = _HASH.sub(lambda match: _EXPONENT_LETTER.sub("x", match[0]), text.strip().casefold())
     return _THOUSANDS_SEPARATOR.sub("", text)
 
 

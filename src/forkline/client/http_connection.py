@@ -87,7 +87,9 @@ class NodeConnection(asyncio.Protocol):
         self._parser = httptools.HttpResponseParser(self)
         self._is_reply_complete = True
         tunnel = await self._loop.start_tls(self._transport, self, context, server_hostname=host)
-        self._transport = cast(asyncio.Transport, tunnel)
+        if tunnel is None:  # after `abort`
+            raise ConnectionError("the connection was closed during its TLS handshake")
+        self._transport = tunnel
 
     async def read_chunk(self, timeout_seconds: float) -> bytes:
         """Return the next part of the reply's body, or b"" at its end."""
