@@ -1,5 +1,6 @@
 """The objects that hold a cluster's metadata: their names, content and order."""
 
+from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import NamedTuple, TypeVar
@@ -21,7 +22,7 @@ T = TypeVar("T")
 
 
 class SegmentName(NamedTuple):
-    """A segment's name. Of the segments with one run, the last by `rank` has its newest value."""
+    """A segment's name. Of the segments with one run, `list_segments` puts the newest first."""
 
     generation_number: int
     revision: int  # each value includes its run's commits up to this one
@@ -65,10 +66,23 @@ def decode_segment(content: bytes) -> list[Run]:
 
 
 async def list_segments(store: ObjectStore, directory: str) -> list[tuple[SegmentName, str]]:
-    """Return the names and the keys, the newest first."""
+    """Return the names and the keys, the newest first.
+
+    The order is by `rank`, except that the generations of 0.5.0 are ordered by their last passes.
+    That release numbered each pass above all in the bucket, also after a return to older disks.
+    """
     keys = await store.list_keys(directory)
     segments = [(name, key) for key in keys if (name := parse_segment_name(key))]
-    return sorted(segments, key=lambda item: (item[0].rank, item[1]), reverse=True)
+    last_passes: dict[int, int] = defaultdict(int)  # of 0.5.0, by generation
+    for (generation_number, _, pass_number), _ in segments:
+        if pass_number < FIRST_PASS_NUMBER:
+            last_passes[generation_number] = max(last_passes[generation_number], pass_number)
+
+    def get_sort_key(item: tuple[SegmentName, str]) -> tuple[int, SegmentName, str]:
+        name, key = item
+        return max(name.pass_number, last_passes[name.generation_number]), name, key
+
+    return sorted(segments, key=get_sort_key, reverse=True)
 
 
 async def read_saved_runs(store: ObjectStore, key: str) -> list[Run] | None:
