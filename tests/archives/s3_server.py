@@ -80,7 +80,9 @@ def run_s3_server(monkeypatch: pytest.MonkeyPatch) -> Iterator[S3Server]:
     server = S3Server(monkeypatch)
     threading.Thread(target=server.server.serve_forever, args=[0.02], daemon=True).start()
     try:
-        httpx.put(f"{server.endpoint}/{server.bucket_name}", trust_env=False).raise_for_status()
+        # moto loads its modules in the first request, which can exceed httpx's default of 5 s.
+        url = f"{server.endpoint}/{server.bucket_name}"
+        httpx.put(url, trust_env=False, timeout=120).raise_for_status()
         yield server
     finally:
         server.is_responsive.set()
