@@ -12,8 +12,16 @@ This needs no evidence of a restore, unlike the [marks at a start](new-run-conta
 **Cost.** After a restart, a replica reads the archives of closed streams, and of archived ones whose batches its log still has, once each.
 
 **A replica that had missed the whole new run** kept the old file, and the status passed. An independent tester (a model) then lost the run with the other two disks. Creation tags had widened that gap, because the forgotten batches no longer caused a verification.
-A node whose complete copy of the metadata first stores a run now marks that run's existing files, so each counts only after a check against its digest (`test_forgotten_archives.py`). A tag in the file's name was not chosen, because it changes every new archive's name.
+The first repair marked a run's existing files when a complete copy of the metadata first stored that run. Another tester found that this missed a run that the old files already had as open. It also missed a copy that was being refilled.
 
-**Limit.** If that copy of the metadata is itself being refilled when the new run arrives, the old file stays until a read or a scrub compares it.
+Now one rule covers all three. Before a node's copy of the metadata stores a stream that it did not have as final with that digest, the node compares the digest with the last 32 bytes of the inherited file. Those are the footer's digest in every version of the format.
+A file that differs, is unreadable, or belongs to an unfinished stream is marked as damaged, and counts only after a full verification. The copy is written after the mark, so no later start repeats the comparison.
 
-**Test.** `test_archive_of_a_forgotten_run_does_not_replace_the_log` in `tests/replication/recovery/test_later_files.py`.
+| Option | Outcome |
+|---|---|
+| A tag in the file's name | Both seals of one run have the same tag |
+| Mark every file of a stream that the copy has as open or lacks | A refilled copy, or an upgrade from 0.1.0, would make all of the node's archives unavailable until it has read them |
+| Read every footer at every start | One more read for each archive before a node is ready |
+| Read the footer when the copy learns of the seal | Chosen. An ordinary start reads nothing, and a refill reads 32 bytes of each archive |
+
+**Tests.** `test_archive_of_a_forgotten_run_does_not_replace_the_log` in `test_later_files.py`, and `test_forgotten_archives.py`, in `tests/replication/recovery`; `tests/storage/test_archive_store.py`.

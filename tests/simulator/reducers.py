@@ -30,6 +30,7 @@ from tests.simulator.disk import File, FileSystem
 
 RECORD = struct.Struct(f"<{RECORD_ID_SIZE}sQ")  # record ID, worker number
 ARCHIVE_CHECKSUM_SIZE = 8
+ARCHIVE_DIGEST_SIZE = 32
 
 
 class Document(msgspec.Struct):
@@ -63,11 +64,16 @@ def count_records(records: Collection[bytes]) -> RecordCounts:
 
 
 def encode_archive(buffer: bytes, description: bytes = b"") -> bytes:
-    """Only the header and the description have the real format."""
+    """Only the header, the description and the final digest have the real format."""
+    digest = count_records(split_records(buffer)).record_set_digest
+    return _add_checksum(_encode_head(description) + buffer) + bytes.fromhex(digest)
+
+
+def _encode_head(description: bytes) -> bytes:
     file = io.BytesIO()
     file.write(HEADER)
     write_frame(file, description)
-    return _add_checksum(file.getvalue() + buffer)
+    return file.getvalue()
 
 
 def _add_checksum(content: bytes) -> bytes:
@@ -75,11 +81,13 @@ def _add_checksum(content: bytes) -> bytes:
 
 
 def decode_archive(content: bytes) -> list[bytes]:
-    buffer = content[:-ARCHIVE_CHECKSUM_SIZE]
-    if _add_checksum(buffer) != content:
+    buffer = content[: -ARCHIVE_CHECKSUM_SIZE - ARCHIVE_DIGEST_SIZE]
+    if _add_checksum(buffer) != content[:-ARCHIVE_DIGEST_SIZE]:
         raise CorruptDataError("the archive fails its checksum")
-    head = encode_archive(b"", find_description(buffer))[:-ARCHIVE_CHECKSUM_SIZE]
-    return split_records(buffer[len(head) :])
+    records = split_records(buffer[len(_encode_head(find_description(buffer))) :])
+    if count_records(records).record_set_digest != content[-ARCHIVE_DIGEST_SIZE:].hex():
+        raise CorruptDataError("the archive's digest is not that of its records")
+    return records
 
 
 class SimulatedReducer:

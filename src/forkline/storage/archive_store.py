@@ -1,9 +1,9 @@
-"""The archive files of a node. Their content is opaque here."""
+"""The archive files of a node. Their content is opaque here, except for the final digest."""
 
 import functools
 import hashlib
 import logging
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from forkline.errors import CorruptDataError, UnavailableError
 from forkline.storage.creation_tags import remove_creation_tag
@@ -99,6 +99,29 @@ class ArchiveStore:
         if paths := {path for path in paths if path in self.sizes}:
             self._damaged_paths |= paths
             await self._sync_markers()
+
+    async def mark_other_archives(self, digests: Mapping[str, str | None]) -> None:
+        """Mark each inherited archive as damaged unless its footer ends in the expected digest.
+
+        `digests` has the record set digests by stream ID, and None if no archive is expected.
+        """
+        if inherited := {key: digest for key, digest in digests.items() if self.is_inherited(key)}:
+            stream_ids = await self.disk.run(
+                lambda: [k for k, digest in inherited.items() if not self._has_digest(k, digest)]
+            )
+            await self.mark_paths_damaged(
+                {self.get_path(key) for key in stream_ids if self.is_inherited(key)}
+            )
+
+    def _has_digest(self, stream_id: str, digest: str | None) -> bool:
+        if digest is None:
+            return False
+        path, expected = self.get_path(stream_id), bytes.fromhex(digest)
+        try:
+            offset = max(self.disk.get_size(path) - len(expected), 0)
+            return self.disk.read_ranges(path, [(offset, len(expected))]) == [expected]
+        except OSError:  # a verification removes the mark if the error was transient
+            return False
 
     def mark_verified(self, stream_id: str) -> None:
         self._inherited_paths.discard(self.get_path(stream_id))

@@ -651,6 +651,7 @@ class _Recovery:
                 if stream.record_set_digest != digests.get(stream.stream_id):
                     await self._archives.remove(stream.stream_id)
         previous = (await self._copies.read_copies([own.run_id]))[own.run_id]
+        await self._witness.distrust_archives([stored], {own.run_id: previous})
         change = (previous, self._witness.build_copy(stored, None))
         await self._copies.write(self._copies.header, [change])
         return True

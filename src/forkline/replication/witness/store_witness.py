@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from forkline.errors import ConfigurationError, StorageFullError, UnavailableError
 from forkline.metadata.group_layout import SLOT_COUNT, Layout, LayoutId, Names, get_slot
 from forkline.metadata.history import has_conflicting_claims, includes_node, includes_run
-from forkline.metadata.model import Node, NodeRestartError, Run, encode_value
+from forkline.metadata.model import Node, NodeRestartError, Run, Stream, encode_value
 from forkline.metadata.registry import (
     CLUSTER_ID_KEY,
     GENERATION_KEY,
@@ -455,7 +455,7 @@ class Witness:
         ]
         if len(changes) >= MIN_BULK_RUN_COUNT:
             self.tokens.pause_covering()
-        await self._distrust_archives([run for key, run in new_runs.items() if key not in stored])
+        await self.distrust_archives(new_runs.values(), stored)
         if changes or fields:
             witnessed_runs = [latest[key] for key in new_runs if copies[key] or key in stored]
             await self._write_copies(changes, witnessed_runs, nodes, fields)
@@ -467,17 +467,20 @@ class Witness:
         await self._markers.remove_markers(key for key, run in latest.items() if run.is_deleted)
         return latest
 
-    async def _distrust_archives(self, unknown_runs: list[Run]) -> None:
-        """Have the files that an earlier process left for `unknown_runs` verified before any use.
+    async def distrust_archives(self, runs: Iterable[Run], stored: Mapping[str, RunCopy]) -> None:
+        """Before `runs` replace `stored`, mark the inherited files that are of other seals.
 
-        A complete table has the run of each archive, so these may be of forgotten runs with the
-        same IDs.
+        A restored store forgets seals, and their archives have the names of later ones. The table
+        stores a stream as final only after this comparison, so no later start has to repeat it.
         """
-        archives = self._archives
-        runs = unknown_runs if self.copies.header.is_complete else ()
-        stream_ids = (stream.stream_id for run in runs for stream in run.streams)
-        paths = {archives.get_path(key) for key in stream_ids if archives.is_inherited(key)}
-        await archives.mark_paths_damaged(paths)
+        digests = {
+            stream.stream_id: stream.record_set_digest if stream.is_final else None
+            for run in runs
+            if not run.is_deleted
+            for stream in run.streams
+            if not (stream.is_abandoned or _has_final_stream(stored.get(run.run_id), stream))
+        }
+        await self._archives.mark_other_archives(digests)
 
     async def _write_copies(
         self,
@@ -651,6 +654,16 @@ class Witness:
 
 def _get_epoch(nodes: Mapping[str, Node], name: str) -> int:
     return nodes[name].epoch if name in nodes else 0
+
+
+def _has_final_stream(copy: RunCopy | None, stream: Stream) -> bool:
+    """Whether `copy` has `stream` as final, with the same digest."""
+    return copy is not None and any(
+        other.is_final
+        and (other.stream_id, other.record_set_digest)
+        == (stream.stream_id, stream.record_set_digest)
+        for other in copy.run.streams
+    )
 
 
 def _continues_node(current: Node | None, witnessed: Node) -> bool:

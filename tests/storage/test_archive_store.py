@@ -1,0 +1,41 @@
+import asyncio
+import errno
+import shutil
+from pathlib import Path
+from unittest import mock
+
+import pytest
+
+from forkline.records.formats.archive import read_archive_info
+from forkline.storage.archive_store import ArchiveStore
+from forkline.storage.disk import LocalDisk
+
+FIXTURE_DIRECTORY = Path(__file__).parents[1] / "records" / "fixtures"
+
+
+@pytest.mark.parametrize("version", [1, 2, 3])
+def test_only_an_archive_with_the_expected_digest_stays_unmarked(version, tmp_path):
+    fixture = FIXTURE_DIRECTORY / f"archive-v{version}.bin"
+    digest = read_archive_info(fixture).record_set_digest
+    digests = {"same": digest, "other": "0" * 64, "open": None, "empty": digest, "eio": digest}
+    (tmp_path / "archives").mkdir()
+    for stream_id in digests:
+        shutil.copy(fixture, tmp_path / ArchiveStore.get_path(stream_id))
+    (tmp_path / ArchiveStore.get_path("empty")).write_bytes(b"")
+    disk = LocalDisk(str(tmp_path))
+    read_ranges = disk.read_ranges
+
+    def read_or_fail(path, ranges):
+        if path == ArchiveStore.get_path("eio"):
+            raise OSError(errno.EIO, "injected")
+        return read_ranges(path, ranges)
+
+    async def list_intact_after_restart():
+        archives, restarted = ArchiveStore(disk), ArchiveStore(disk)
+        await archives.load()
+        await archives.mark_other_archives(digests | {"absent": digest})
+        await restarted.load()
+        return list(filter(restarted.has_intact_archive, digests))
+
+    with mock.patch.object(disk, "read_ranges", read_or_fail):
+        assert asyncio.run(list_intact_after_restart()) == ["same"]
