@@ -8,7 +8,9 @@ from msgspec.structs import replace
 
 from forkline.archives.archive_manager import ArchiveManager
 from forkline.errors import ConfigurationError, RunSealedError, UnavailableError
+from forkline.metadata.registry import RUNS_PREFIX
 from forkline.replication.witness.handoff import Handoffs
+from forkline.replication.witness.metadata_recovery import _Recovery
 from forkline.replication.witness.witness_store import WITNESS_FILE_NAME
 from tests.simulator.disk_steps import copy_volume, crash_machine, has_record, return_volume
 from tests.simulator.steps import (
@@ -124,6 +126,68 @@ def test_returning_seal_does_not_end_a_run_that_a_marked_disk_has_continued(is_t
         await submit_records(third, [5])
         await return_volume(first, sealed_volume)
         assert (await seal_run(third)).record_count == 6
+
+    simulate(steps)
+
+
+async def recover_without_sealed_run(cluster, *, is_table_deleted=False):
+    """The first disk has the run's seal, the second only its log, and the third has it open."""
+    first, second, third = cluster.machines
+    old_table = second.file_system.take_snapshot()[WITNESS_FILE_NAME]
+    await create_open_run(first)
+    third.lose_power()
+    with mock.patch.object(ArchiveManager, "needs_work", return_value=False):
+        await seal_run(first)
+        first.lose_power()
+        second.lose_power()
+    volume = second.file_system.export_volume()
+    files = volume.files | {WITNESS_FILE_NAME: old_table}
+    if is_table_deleted:
+        del files[WITNESS_FILE_NAME]
+    second.file_system.mount_volume(volume._replace(files=files))
+    await recover_without_others(cluster, [second])
+    assert RUNS_PREFIX + RUN_ID not in cluster.metadata.entries
+
+
+@pytest.mark.parametrize("is_concurrent", [False, True])
+@pytest.mark.parametrize("is_second_replaced", [False, True])
+def test_returning_seal_does_not_end_a_run_that_reached_the_store_after_a_marked_disk(
+    is_second_replaced, is_concurrent, monkeypatch
+):
+    """The second disk starts before the third adds the run, so it cannot note its own return.
+
+    If they start concurrently, the third does not find the second's new epoch either.
+    """
+
+    async def steps(cluster):
+        first, second, third = cluster.machines
+        await recover_without_sealed_run(cluster)
+        with monkeypatch.context() as patch:
+            if is_concurrent:
+                patch.setattr(_Recovery, "_read_started_spans", mock.AsyncMock(return_value={}))
+            await start_machines([third])
+        [sealed_volume] = await replace_disks(cluster, [first])
+        await submit_records(third, [5])
+        await asyncio.sleep(2)
+        if is_second_replaced:
+            await replace_disks(cluster, [second])
+        await return_volume(first, sealed_volume)
+        assert (await seal_run(third)).record_count == 6
+
+    simulate(steps)
+
+
+def test_returning_seal_is_merged_into_a_run_that_has_waited_beside_damaged_disks():
+    """Without a table, no disk of the recovery knows the second's epochs, so it is damaged."""
+
+    async def steps(cluster):
+        first, _, third = cluster.machines
+        await recover_without_sealed_run(cluster, is_table_deleted=True)
+        await start_machines([third])
+        [sealed_volume] = await replace_disks(cluster, [first])
+        assert "accept-loss" in await get_outcome(submit_records(third, [5]))
+        await return_volume(first, sealed_volume)
+        await assert_seal(third, 5, [])
 
     simulate(steps)
 

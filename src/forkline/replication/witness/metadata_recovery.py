@@ -52,6 +52,8 @@ from forkline.metadata.registry import (
 )
 from forkline.metadata.store import Entry
 from forkline.replication.blockers import MARK_CURRENT_HINT, advise_start
+from forkline.replication.checkpoints import read_history
+from forkline.replication.disks.disk_history import EpochSpan
 from forkline.replication.disks.hosts import ProcessIdentity
 from forkline.replication.disks.local_checkpoint import LocalCheckpoint
 from forkline.replication.witness.copied_directory import is_copied_directory
@@ -64,6 +66,7 @@ from forkline.replication.witness.missing_disks import (
     JoiningDisk,
     mark_missing_disks,
     mark_other_disks,
+    note_started_disks,
     unmark_disk,
 )
 from forkline.replication.witness.store_scan import rewrite_entries, verify_entries
@@ -600,9 +603,24 @@ class _Recovery:
             and not self._copies.nodes.get(name, self._node).damaged_before_epoch,
             has_log=local.has_all_segments(self._batches.log.replayed_segments),
             is_current=local.is_continuous and local.is_caught_up,
+            started_spans=await self._read_started_spans(),
             has_reached_epoch=local.has_reached_epoch,
             list_batches=self._batches.list_batches,
         )
+
+    async def _read_started_spans(self) -> dict[str, list[EpochSpan]]:
+        """Return `JoiningDisk.started_spans`. A disk that has since been replaced counts too."""
+        forgotten_epoch = self._registry.generation.forgotten_epoch
+        spans = {}
+        for node in list(self._context.directory.nodes.values()):
+            if 0 < forgotten_epoch < node.epoch:
+                history, _ = await read_history(self._registry, node.name)
+                spans[node.name] = [
+                    span
+                    for span in history.spans
+                    if span.absent_disk is None or span.absent_disk.epoch > forgotten_epoch
+                ]
+        return spans
 
     async def _unmark_runs(self, copies: Mapping[str, Run | None], disk: JoiningDisk) -> None:
         async def unmark_run(run_id: str) -> None:
@@ -638,6 +656,7 @@ class _Recovery:
             )
             marked = mark_other_disks(own, disk)
             ranked = advance_legacy_label_version(stored, own, self._registry.generation)
+            ranked = note_started_disks(ranked, disk)
             if (merged := merge_returning_copy(marked, ranked, was_replaced=was_replaced)) is None:
                 return False
             if merged != stored:

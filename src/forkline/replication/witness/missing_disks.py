@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from forkline.metadata.group_layout import HomeGroup, Layout
 from forkline.metadata.history import EDITS_PER_GENERATION
 from forkline.metadata.model import MissingDisks, Run, Stream
+from forkline.replication.disks.disk_history import EpochSpan
 from forkline.storage.batch_sets import BatchSet, subtract_batches, unite_batches
 
 
@@ -30,6 +31,8 @@ class JoiningDisk:
     is_intact: bool  # it is no copy that may be old, and nothing shows that it has lost a write
     has_log: bool  # its replica may count as undamaged, even if the disk is not `is_intact`
     is_current: bool  # its machine's memory proves that it has all that the node has confirmed
+    # By node name: the epochs of its disks that have started since the last forced recovery.
+    started_spans: Mapping[str, Collection[EpochSpan]]
     has_reached_epoch: Callable[[int], bool]
     list_batches: Callable[[str], BatchSet]
 
@@ -108,14 +111,36 @@ def unmark_disk(run: Run, own: Run | None, disk: JoiningDisk) -> Run:
 
     `run` must have the facts of its copy `own`.
     """
-    run = _remove_refuted_marks(run, own, disk)
-    for stream in run.streams if disk.has_log and not run.is_deleted else ():
-        missing = stream.missing_disks
-        if missing and disk.node_name in missing.epochs and _is_awaited(missing, disk):
-            names = tuple(sorted({*missing.returned_names, disk.node_name}))
-            missing = replace(missing, returned_names=names)
-            run = run.replace_stream(stream.stream_id, missing_disks=missing)
+    run = _remove_refuted_marks(note_started_disks(run, disk), own, disk)
+    for stream in run.streams if disk.has_log else ():
+        if stream.missing_disks and _is_awaited(stream.missing_disks, disk):
+            run = _note_returns(run, stream, [disk.node_name])
     return run
+
+
+def note_started_disks(run: Run, disk: JoiningDisk) -> Run:
+    """Note the return of the marked disks that have started before `disk`.
+
+    Such a disk could not note its own return if the store lacked `run` at its start.
+    """
+    for stream in run.streams:
+        names = [
+            name
+            for name, epoch in stream.epochs.items()
+            if any(s.first_epoch <= epoch <= s.last_epoch for s in disk.started_spans.get(name, ()))
+        ]
+        run = _note_returns(run, stream, names)
+    return run
+
+
+def _note_returns(run: Run, stream: Stream, node_names: Collection[str]) -> Run:
+    missing = stream.missing_disks
+    if run.is_deleted or missing is None:
+        return run
+    names = tuple(sorted({*missing.returned_names, *(missing.epochs.keys() & node_names)}))
+    return run.replace_stream(
+        stream.stream_id, missing_disks=replace(missing, returned_names=names)
+    )
 
 
 def _remove_refuted_marks(run: Run, own: Run | None, disk: JoiningDisk) -> Run:
