@@ -1,8 +1,14 @@
 """What no remaining disk can tell after `--allow-missing-nodes`."""
 
+import asyncio
+
 import pytest
 
+from forkline.replication.witness.witness_store import WITNESS_FILE_NAME
+from forkline.service.background.maintenance import LATE_STREAM_SECONDS
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
+from tests.simulator.disk_steps import has_record
+from tests.simulator.steps import delete_files, start_machines
 from tests.simulator.store_steps import (
     edit_labels,
     recover_without_others,
@@ -71,5 +77,30 @@ def test_sealed_run_keeps_its_last_change_after_a_forced_recovery(
         run = await get_run(third)
         assert run.lost_disks == ["n0", "n1"]
         assert_correct(getattr(run, field_name), run)
+
+    simulate(steps)
+
+
+@xfail_with_trigger("no sweep removes or salvages an archive whose stream no run lists")
+def test_deletion_removes_the_late_archive_after_a_forced_recovery(has_trigger):
+    """Two disks have the late archive. With the trigger, both have lost their metadata."""
+
+    async def steps(cluster):
+        first, second, third = cluster.machines
+        await create_sealed_run(first)
+        third.kill_node()
+        await submit_late_record(first)
+        await asyncio.sleep(3 * LATE_STREAM_SECONDS)
+        assert has_record(first, 1, "archives")
+        for machine in [first, second] if has_trigger else [first]:
+            machine.file_system.sync_directory("log")  # the log's copy would name the stream
+            delete_files(machine, WITNESS_FILE_NAME)
+        await recover_without_others(cluster, [third])
+        await start_machines(cluster.machines)
+        assert (await get_run(third)).has_late_records != has_trigger
+        await delete_run(third)
+        await asyncio.sleep(60)
+        assert not has_record(first, 0, "archives")
+        assert_correct(not has_record(first, 1, "archives"), "the late archive remains")
 
     simulate(steps)
