@@ -12,6 +12,7 @@ A started on an empty disk, and the run acknowledged more records. A's original 
 **Cost.** One optional field in the mark, and one commit for each marked run at such a disk's first start. The original disk is refused also if the run has had no further record.
 
 **A run that reached the store later.** The first fix needed the run to be in the store at the marked disk's start. A scripted test showed the same loss without that: B's old table lacked the run, B started, and only then C added the run and marked A and B.
+Real nodes confirmed it: they sealed 5 of 6 acknowledged records.
 A joining disk now reads the disk history of each node that has started since the recovery. If a disk of such a node has run both a stream's first epoch and one since the recovery, it notes that node's return, also before it merges a seal.
 `Node.damaged_before_epoch` would have been simpler, but an empty disk clears it while the store lacks the run, and a later replacement hides a disk that has served.
 
