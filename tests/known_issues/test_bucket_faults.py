@@ -1,11 +1,8 @@
 """Faults of the bucket, or beside it, that block work or pass the status."""
 
 import asyncio
-from contextlib import suppress
 
-from forkline.archives.tier.object_holds import Hold
 from forkline.errors import ObjectStoreError
-from forkline.metadata.model import encode_value
 from tests.archives.tier.test_object_holds import start_as_copy
 from tests.archives.tier.test_saved_pins import lose_history, promote_cluster, unpin_run
 from tests.archives.tier.test_unreadable_objects import list_errors, refuse_reads
@@ -127,27 +124,22 @@ def test_only_node_repeats_an_upload_that_is_unreadable_from_the_start(has_trigg
     simulate(steps, 1, replication_factor=1, archive_cache_bytes=2**30)
 
 
-@xfail_with_trigger("a hold that the bucket refuses looks like an original that is gone")
-def test_promoted_copy_leaves_the_archives_of_an_original_without_writes(has_trigger):
-    """After the copy's claim, the test writes the hold as the running original does."""
-
+@xfail_with_trigger("a failed write of the claim may have taken effect, so the node repeats it")
+def test_failed_promotion_leaves_the_claim_of_the_original(has_trigger):
     async def steps(cluster):
         machine, bucket = cluster.machines[0], cluster.bucket
-        await create_sealed_run(machine)
         await start_as_copy(cluster)
-        cluster.checker.runs[RUN_ID].stored_states.add("deleted")  # permits the objects' deletion
-        former_claim = bucket.objects[LAYOUT.claim_key]
-        promotion = asyncio.create_task(promote_cluster(machine))
-        while bucket.objects[LAYOUT.claim_key] == former_claim:
-            await asyncio.sleep(0.01)
-        await asyncio.sleep(0.5)
-        bucket.refused_operations = {"write"} if has_trigger else set()
-        with suppress(ObjectStoreError):
-            key = f"{LAYOUT.hold_directory}/former-owner-1"
-            await bucket.write_object(key, encode_value(Hold(10.0**11)))
-        await promotion
-        await delete_run(machine)
-        await asyncio.sleep(30)
-        assert_correct(bucket.list_archive_keys(), "the original's only archive is deleted")
+        former_claim, write_object = bucket.objects[LAYOUT.claim_key], bucket.write_object
+
+        async def refuse_write(key, *arguments):
+            if key == LAYOUT.claim_key or not has_trigger:  # the control fails at its marker
+                raise ObjectStoreError("the bucket is full")
+            await write_object(key, *arguments)
+
+        bucket.write_object = refuse_write
+        assert "the bucket is full" in await get_outcome(promote_cluster(machine))
+        bucket.write_object = write_object
+        await asyncio.sleep(5)
+        assert_correct(bucket.objects[LAYOUT.claim_key] == former_claim, "the copy is the owner")
 
     simulate(steps, archive_cache_bytes=0)

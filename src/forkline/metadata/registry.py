@@ -10,7 +10,7 @@ Keys, under one prefix:
     layout                the groups of nodes; absent until the cluster has enough nodes for one
     membership            the cluster's request logs; written whenever a node is drained or removed
     object_store_id       see `forkline.archives.tier.object_store_monitor`
-    object_store_claim    see `forkline.archives.tier.object_ownership`
+    object_store_claim    and object_store_takeover: see `forkline.archives.tier.object_ownership`
     backup_position       see `forkline.archives.tier.metadata_backup`
     nodes/NAME
     last_node             a copy of the entry under nodes/ that was written last

@@ -31,6 +31,12 @@ async def start_as_copy(cluster):
     await start_machines(cluster.machines)
 
 
+async def restart_nodes(cluster):
+    for machine in cluster.machines:
+        machine.kill_node()
+    await start_machines(cluster.machines)
+
+
 @pytest.mark.parametrize("is_restarted", [False, True])
 def test_former_owner_holds_its_objects_until_it_is_promoted_again(is_restarted):
     async def steps(cluster):
@@ -43,9 +49,7 @@ def test_former_owner_holds_its_objects_until_it_is_promoted_again(is_restarted)
         [key] = list_holds(cluster)
         assert key.startswith(f"{LAYOUT.hold_directory}/")
         if is_restarted:
-            for machine in cluster.machines:
-                machine.kill_node()
-            await start_machines(cluster.machines)
+            await restart_nodes(cluster)
             await asyncio.sleep(1)
         await promote_cluster(cluster.machines[0])
         assert not list_holds(cluster)
@@ -83,6 +87,56 @@ def test_promoted_copy_waits_for_the_hold_of_its_original(is_original_running):
             objects[f"{LAYOUT.hold_directory}/former-owner-1"] = encode_value(Hold(10.0**11))
         await promotion
         assert len(cluster.bucket.list_archive_keys()) == is_original_running
+
+    simulate(steps, archive_cache_bytes=0)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("is_original_running", [False, True])
+def test_wait_for_the_hold_counts_only_while_writes_succeed(is_original_running, is_restarted):
+    """The test writes the hold as an original does whose earlier attempts the bucket refused."""
+
+    async def steps(cluster):
+        machine, bucket = cluster.machines[0], cluster.bucket
+        await create_sealed_run(machine)
+        await start_as_copy(cluster)
+        cluster.checker.runs[RUN_ID].stored_states.add("deleted")  # permits the objects' deletion
+        former_claim = bucket.objects[LAYOUT.claim_key]
+        promotion = asyncio.create_task(promote_cluster(machine))
+        while bucket.objects[LAYOUT.claim_key] == former_claim:
+            await asyncio.sleep(0.01)
+        await asyncio.sleep(0.5)
+        bucket.refused_operations = {"write"}
+        await promotion
+        await delete_run(machine)
+        if is_restarted:
+            await restart_nodes(cluster)
+        await asyncio.sleep(30)
+        assert bucket.list_archive_keys()
+        bucket.refused_operations = set()
+        await asyncio.sleep(0.9)
+        assert bucket.list_archive_keys()
+        if is_original_running:
+            key = f"{LAYOUT.hold_directory}/former-owner-1"
+            await bucket.write_object(key, encode_value(Hold(10.0**11)))
+        await asyncio.sleep(5)
+        assert len(bucket.list_archive_keys()) == len(list_holds(cluster)) == is_original_running
+
+    simulate(steps, archive_cache_bytes=0)
+
+
+def test_cluster_that_was_promoted_earlier_frees_a_full_bucket_after_a_restart():
+    async def steps(cluster):
+        machine, bucket = cluster.machines[0], cluster.bucket
+        await create_sealed_run(machine)
+        await start_as_copy(cluster)
+        await promote_cluster(machine)
+        bucket.refused_operations = {"write"}
+        await restart_nodes(cluster)
+        cluster.checker.runs[RUN_ID].stored_states.add("deleted")  # permits the objects' deletion
+        await delete_run(machine)
+        await asyncio.sleep(5)
+        assert not bucket.list_archive_keys()
 
     simulate(steps, archive_cache_bytes=0)
 

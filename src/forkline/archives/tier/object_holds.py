@@ -71,6 +71,12 @@ class ObjectHolds:
             await self._store.write_object(key, encode_value(Hold(now + HOLD_SECONDS)))
             self._displaced_hold = key, now
 
+    async def probe_write(self) -> None:
+        """Raises `ObjectStoreError` if the bucket would refuse a former owner's hold now."""
+        key = f"{HOLDS_DIRECTORY}/probe-{self.layout.cluster_id}"  # no cluster reads this key
+        await self._store.write_object(key, encode_value(Hold(0.0)))
+        await self._store.delete_object(key)
+
     async def release_displaced_hold(self) -> None:
         if self._displaced_hold:
             await self._store.delete_object(self._displaced_hold[0])

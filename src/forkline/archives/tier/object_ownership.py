@@ -12,11 +12,13 @@ devices cannot be distinguished from nodes that have all rebooted, and their ori
 stopped. journal/archive-tier.md has the options.
 
 A promotion can be a mistake. A former owner that still runs therefore holds the objects, and the
-new owner deletes none until the former one has had the time to write that hold.
+new owner deletes none until the former one has had the time to write that hold. That time counts
+only while the bucket accepts writes.
 """
 
 import asyncio
 import math
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -33,6 +35,7 @@ from forkline.replication.disks.hosts import ProcessIdentity
 from forkline.rpc.node_context import NodeContext
 
 CLAIM_KEY = "forkline/object_store_claim"
+PENDING_TAKEOVER_KEY = "forkline/object_store_takeover"  # until the former owner could write a hold
 RENEWAL_SECONDS = 60.0
 TAKEOVER_STEP = 2**32  # of `Claim.sequence`; the former owner's renewals never catch up
 TAKEOVER_GRACE_SECONDS = 10.0  # several probes of the former owner
@@ -136,16 +139,41 @@ class ObjectOwnership:
         """Return whether the bucket's claim names this node, and not only the store's."""
         return state.published is not None and self._directory in state.published.directories
 
-    def require_no_recent_takeover(self) -> None:
+    async def require_no_recent_takeover(self) -> None:
         """Raise `UnavailableError` while the former owner may have yet to write its hold."""
+        if await self._registry.store.get(PENDING_TAKEOVER_KEY) is not None:
+            raise UnavailableError(
+                f"the bucket has yet to accept writes for {TAKEOVER_GRACE_SECONDS:g} s after the "
+                "promotion, so the former owner of the objects may lack its hold"
+            )
         if asyncio.get_running_loop().time() < self._takeover_seen_at + TAKEOVER_GRACE_SECONDS:
             raise UnavailableError("the former owner of the objects may still run")
+
+    async def finish_takeover(
+        self, probe_write: Callable[[], Awaitable[None]], interval_seconds: float
+    ) -> None:
+        """End a pending takeover once `probe_write` has succeeded for `TAKEOVER_GRACE_SECONDS`.
+
+        The store keeps the outcome, so a cluster that restarts on a full bucket can delete objects.
+        """
+        if (entry := await self._registry.store.get(PENDING_TAKEOVER_KEY)) is None:
+            return
+        for _ in range(math.ceil(TAKEOVER_GRACE_SECONDS / interval_seconds)):
+            state = await self.read_own_claim()
+            if state is None or not self.is_published(state):
+                return  # the former owner cannot see this takeover
+            await probe_write()
+            await asyncio.sleep(interval_seconds)
+        await probe_write()
+        await self._registry.commit(
+            {PENDING_TAKEOVER_KEY: entry.revision}, {PENDING_TAKEOVER_KEY: None}
+        )
 
     async def renew_claim(self, state: ClaimState) -> None:
         if state.is_renewal_due:
             absent_epochs = state.stored.absent_epochs if state.stored else {}
             claims = [state.published, state.stored]
-            await self._publish_claim(claims, 1, state.revision, absent_epochs)
+            await self._publish_claim(claims, 1, state.revision, absent_epochs, {})
 
     async def take_ownership(self, silent_names: list[str], *, is_unreadable: bool) -> None:
         """With `is_unreadable`, the bucket's claim is overwritten like that of another cluster."""
@@ -157,7 +185,10 @@ class ObjectOwnership:
         if is_owner:
             absent_epochs = stored.absent_epochs if stored else {}
         step = self._context.rng.randrange(TAKEOVER_STEP, 2 * TAKEOVER_STEP)
-        if not await self._publish_claim([published, stored], step, revision, absent_epochs):
+        writes = {} if is_owner else {PENDING_TAKEOVER_KEY: b""}
+        if not await self._publish_claim(
+            [published, stored], step, revision, absent_epochs, writes
+        ):
             raise UnavailableError("another node has changed the cluster's claim on its objects")
 
     async def add_peers(self) -> None:
@@ -168,11 +199,16 @@ class ObjectOwnership:
         if stored and self._directory in stored.directories:
             directories = await self._list_directories(stored.absent_epochs)
             claim = msgspec.structs.replace(stored, directories=directories)
-            if claim == stored or await self._commit_claim(claim, revision):
+            if claim == stored or await self._commit_claim(claim, revision, {}):
                 self._listed_nodes = nodes
 
     async def _publish_claim(
-        self, claims: list[Claim | None], step: int, revision: int, absent_epochs: dict[str, int]
+        self,
+        claims: list[Claim | None],
+        step: int,
+        revision: int,
+        absent_epochs: dict[str, int],
+        writes: dict[str, bytes],
     ) -> bool:
         sequence = max((claim.sequence for claim in claims if claim), default=0) + step
         directories = await self._list_directories(absent_epochs)
@@ -183,16 +219,14 @@ class ObjectOwnership:
             published.sequence > (stored.sequence if stored else 0)
             or (step > 1 and all(d.inode != self._directory.inode for d in published.directories))
         )
-        if is_committed := await self._commit_claim(claim, revision, is_new_series=is_new_series):
+        if is_new_series:  # the next backups read all runs
+            writes = writes | {SERIES_KEY: self._context.rng.randbytes(8)}
+        if is_committed := await self._commit_claim(claim, revision, writes):
             await self._store.write_object(self._key, encode_value(claim))
         return is_committed
 
-    async def _commit_claim(
-        self, claim: Claim, revision: int, *, is_new_series: bool = False
-    ) -> bool:
-        writes = {CLAIM_KEY: encode_value(claim)}
-        if is_new_series:  # the next backups read all runs
-            writes[SERIES_KEY] = self._context.rng.randbytes(8)
+    async def _commit_claim(self, claim: Claim, revision: int, writes: dict[str, bytes]) -> bool:
+        writes = {CLAIM_KEY: encode_value(claim)} | writes
         return bool(await self._registry.commit({CLAIM_KEY: revision}, writes))
 
     async def _list_directories(self, absent_epochs: dict[str, int]) -> list[_Directory]:

@@ -77,6 +77,15 @@ class ObjectStoreMonitor:
             group.create_task(repeat_forever(self.probe_marker, PROBE_INTERVAL_SECONDS))
             group.create_task(repeat_forever(self._ownership.add_peers, PEER_CHECK_SECONDS))
             group.create_task(repeat_forever(self._hold_without_metadata, PROBE_INTERVAL_SECONDS))
+            group.create_task(repeat_forever(self._finish_takeover, PROBE_INTERVAL_SECONDS))
+
+    async def _finish_takeover(self) -> None:
+        if self.is_usable:
+            await self._ownership.finish_takeover(self._probe_write, PROBE_INTERVAL_SECONDS)
+
+    async def _probe_write(self) -> None:
+        async with _limit_probe_time():
+            await self._holds.probe_write()
 
     async def _hold_without_metadata(self) -> None:
         """No probe reaches the claim in an outage of etcd, which may prompt a copy's promotion."""
@@ -170,7 +179,7 @@ class ObjectStoreMonitor:
     async def require_unshared_objects(self) -> None:
         """Like `require_ownership`, and no other cluster may need the archives."""
         await self.require_ownership()
-        self._ownership.require_no_recent_takeover()
+        await self._ownership.require_no_recent_takeover()
         await self._holds.require_no_hold()
 
     async def probe_marker(self) -> None:
