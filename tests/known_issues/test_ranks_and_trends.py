@@ -1,11 +1,12 @@
 """`rank` takes too small a suite, or a run that an amendment replaces."""
 
 import pytest
+from scipy import stats
 
 import forkline
 from forkline.analysis.gate_queries import AnalyzedRun
 from forkline.analysis.step_order import sort_by_step
-from tests.analysis.score_series import build_worker_runs
+from tests.analysis.score_series import build_record, build_worker_runs, draw_scores
 from tests.cli.gate_inputs import create_run
 from tests.gates.worker_designs import draw_sampled_run
 from tests.known_issues.expected_failures import assert_correct, expect_no_error, xfail_with_trigger
@@ -77,3 +78,15 @@ def test_fractional_epochs_are_ordered(has_trigger):
     with expect_no_error(forkline.InvalidRequestError):
         runs = sort_by_step([AnalyzedRun(step, step) for step in reversed(steps)], "epoch")
     assert [run.step for run in runs] == steps
+
+
+@xfail_with_trigger("a trend's error rate is for one look at the series")
+def test_looks_after_each_checkpoint_raise_few_false_alarms(has_trigger):
+    """A confidence of 0.8 shows the excess in few series."""
+    series_count, lengths = 24, range(2, 11) if has_trigger else [10]
+    alarm_count = 0
+    for seed in range(0, 100 * series_count, 100):
+        runs = [(str(n), [build_record(draw_scores(0.5, seed + n, 60))]) for n in range(10)]
+        trends = (forkline.find_regressions(dict(runs[:n]), confidence=0.8) for n in lengths)
+        alarm_count += any(trend.regressions for trend in trends)
+    assert_correct(alarm_count <= stats.binom.ppf(0.95, series_count, 0.2), alarm_count)
