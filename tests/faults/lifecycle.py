@@ -16,6 +16,7 @@ Period = tuple[float, float]  # monotonic times of a start and an end
 
 STATES = ("open", "sealing", "sealed", "deleted")
 LOST_MAJORITY_MARK = re.compile(r"from the lost disks of [\w-]+, [\w-]+")
+OPEN_RUN_MARK = re.compile(r"run '[^']+' was not sealed")
 CONFIG_DEFAULTS = {
     "confidence": 0.95,
     "expected_workers": None,
@@ -134,13 +135,18 @@ def _find_mark_errors(
         own_mark = {operation.run_id} if is_late_export else set()
         if _read_late_marks(operation.response) - own_mark:
             yield "contract", operation, "a record is wrongly marked as late"
+        expected_count = None if is_late_export else config.get("expected_workers")
         worker_marks = set(map(_read_worker_mark, operation.response.splitlines()))
-        if is_late_export or operation.ended_at < open_until or not config.get("expected_workers"):
+        # An export that overlaps the seal may describe either state, and its gap says which.
+        is_open = operation.ended_at < open_until or (
+            operation.started_at <= sealed_at and OPEN_RUN_MARK.search(operation.response)
+        )
+        if is_open or not expected_count:
             allowed_marks = {None}
         elif result:
-            allowed_marks = {None, _format_worker_mark(result, config["expected_workers"])}
-        else:
-            continue
+            allowed_marks = {_format_worker_mark(result, expected_count)}
+        else:  # No reply has the number of reported workers.
+            allowed_marks = {x for x in worker_marks if x and x.endswith(f" of {expected_count}")}
         if worker_marks - allowed_marks:
             yield "contract", operation, f"the workers are marked {worker_marks}"
 

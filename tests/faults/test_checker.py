@@ -318,20 +318,66 @@ def test_injected_violation_is_found(name):
     assert guarantee in find_violated(history)
 
 
-def test_export_of_an_incomplete_run_must_be_marked():
+def build_history_with_expected_workers(expected_count, **marks):
+    """Return a history that seals two workers, and whose export has `marks`."""
     history = build_history()
     history = {name: history[name] for name in ("create", "submit", "seal", "export")}
-    config = {"expected_workers": 5}
+    config = {"expected_workers": expected_count}
+    metadata = {f"forkline_{name}": text for name, text in marks.items() if text}
+    fields = {"metadata": metadata} if metadata else {}
     for name, changes in {
         "create": {"request": json.dumps(config), "response": encode_run("open", **config)},
         "seal": {"request": '{"allow_incomplete": true}'}
-        | build_sealed_reply([A, B], is_labelled=False, is_incomplete=True, **config),
-        "export": {"response": encode_marked_export([A, B])},
+        | build_sealed_reply([A, B], is_labelled=False, is_incomplete=expected_count > 2, **config),
+        "export": {"response": "\n".join(json.dumps(json.loads(x) | fields) for x in (A, B))},
     }.items():
         history[name] = replace(history[name], **changes)
-    assert find_violated(history) == set()
+    return history
 
-    history["export"] = replace(history["export"], response=f"{A}\n{B}")
+
+@pytest.mark.parametrize(
+    ("gap", "workers", "expected"),
+    [
+        ("run 'run' was sealed with 2 of 5 workers", "2 of 5", set()),
+        (None, "2 of 5", {"contract"}),
+        ("run 'run' was sealed with 2 of 5 workers", None, {"contract"}),
+        ("run 'run' was not sealed", None, {"contract"}),
+    ],
+)
+def test_export_of_an_incomplete_run_must_be_marked(gap, workers, expected):
+    history = build_history_with_expected_workers(5, incomplete=gap, workers=workers)
+    assert find_violated(history) == expected
+
+
+@pytest.mark.parametrize("workers", ["2 of 2", None, "2 of 3", "1 of 2"])
+@pytest.mark.parametrize("overlaps_seal", [False, True])
+def test_export_of_a_sealed_run_must_state_its_workers(workers, overlaps_seal):
+    history = build_history_with_expected_workers(2, workers=workers)
+    if overlaps_seal:
+        history["export"] = replace(history["export"], started_at=history["seal"].started_at)
+    assert find_violated(history) == (set() if workers == "2 of 2" else {"contract"})
+
+
+@pytest.mark.parametrize(("workers", "expected"), [(None, set()), ("2 of 2", {"contract"})])
+def test_export_that_overlaps_the_seal_may_describe_the_open_run(workers, expected):
+    gap = "run 'run' was not sealed"
+    history = build_history_with_expected_workers(2, incomplete=gap, workers=workers)
+    history["export"] = replace(history["export"], started_at=history["seal"].started_at)
+    assert find_violated(history) == expected
+
+
+@pytest.mark.parametrize("workers", ["2 of 2", None, "2 of 3"])
+def test_export_must_state_the_expected_workers_without_a_reply_to_the_seal(workers):
+    history = build_history_with_expected_workers(2, workers=workers)
+    history["seal"] = replace(history["seal"], status=NO_REPLY, response="TimeoutError()")
+    history["delete"] = build_history()["delete"]
+    assert find_violated(history) == (set() if workers == "2 of 2" else {"contract"})
+
+
+def test_every_record_of_an_export_must_state_the_workers():
+    history = build_history_with_expected_workers(2, workers="2 of 2")
+    marked_line, _ = history["export"].response.splitlines()
+    history["export"] = replace(history["export"], response=f"{marked_line}\n{B}")
     assert find_violated(history) == {"contract"}
 
 
