@@ -175,3 +175,23 @@ def test_few_attempts_with_another_value_hide_no_lost_tag():
     cells = [(test, f"r{test % 25}") for test in range(100)] + [(0, "unknown"), (1, "unknown")]
     sketches = [build_sketch("repo", {f"case-{test}": text}, False) for test, text in cells]
     assert list_lost_tags(sketches) == ["repo"]
+
+
+@pytest.mark.parametrize(
+    ("name", "prefix", "expected_names"),
+    [
+        ("output_tokens", "", []),
+        ("latencyMs", "", []),
+        ("cost", "0.", []),
+        ("token_id", "", ["token_id"]),
+        ("cost", "tier-", ["cost"]),
+        ("context_tokens", "", ["context_tokens"]),
+        ("length", "", ["length"]),
+    ],
+)
+def test_resource_usage_is_no_lost_tag(name, prefix, expected_names):
+    sketches = [
+        build_sketch(name, {f"case-{shard}-{n}": f"{prefix}{n}" for n in range(30)}, False)
+        for shard in range(4)
+    ]
+    assert list_lost_tags(sketches) == expected_names

@@ -33,6 +33,10 @@ _MEASUREMENT_WORD = re.compile(
     r"|exit|status|pid|port|s|us|ns|at|ts|date|wall|cpu|rss|kb|kib|gb|gib|hours?|start|started|end"
     r"|ended|created|finished|completed|tok|toks|reasoning|rounds?|requests?|edits?|millis"
 )
+# What an attempt has consumed. Other measurements, such as a passage's length, may identify groups.
+_USAGE_WORD = re.compile(
+    r"(token|tok|step|turn|call|second|sec)s?|cost|usd|time|duration|elapsed|latency|runtime|ms"
+)
 _GROUP_WORD = re.compile(
     r"cluster|group|family|passage|context|paragraph|article|story|doc|document|template|repo"
     r"|repository|project|subject|topic|category|source|scenario|env|environment"
@@ -65,6 +69,12 @@ def _is_measurement(name: str, texts: Collection[str]) -> bool:
     if not all(map(_NUMBER.fullmatch, texts)) or _ID_WORDS.intersection(words[-1:]):
         return False
     return any(map(_MEASUREMENT_WORD.fullmatch, words)) or not all(map(_INTEGER.fullmatch, texts))
+
+
+def _is_resource_usage(sketch: FieldSketch) -> bool:
+    words = _list_words(sketch.name)
+    is_usage = any(map(_USAGE_WORD.fullmatch, words)) and not any(map(_GROUP_WORD.fullmatch, words))
+    return sketch.is_numeric and is_usage
 
 
 def select_sketches(sketches: Iterable[FieldSketch], max_size_bytes: int) -> list[FieldSketch]:
@@ -133,5 +143,5 @@ def _is_lost_tag(sketches: Collection[FieldSketch]) -> bool:
 
 def list_lost_tags(sketches: Collection[FieldSketch]) -> list[str]:
     """Return the fields that group the tests of several submissions, and that some omit."""
-    names = sorted({sketch.name for sketch in sketches if not sketch.is_tag})
+    names = sorted({x.name for x in sketches if not (x.is_tag or _is_resource_usage(x))})
     return [name for name in names if _is_lost_tag([x for x in sketches if x.name == name])]
