@@ -24,3 +24,8 @@ records of later retries, and is also computed with nulls at each end of the ran
 **Rosters.** A roster's unreported scores had only their weight as attempts, so a mixed run that omitted its failed private tests passed 0.6 at a true 0.43.
 The shift now imputes them too, in up to four further rounds if such a run lacks scores. Entries whose worker or trial has a record with only a mean are left out, because no
 slot says which of their tests it covers. They keep their weight as attempts. The test is `test_omitted_private_tests_of_a_mixed_run_do_not_pass`.
+
+**Shared trials.** If all workers had one trial, a single mean left out every entry, and that run passed again. The shift now also covers the case that only the entries with a mean's worker or tests are left out.
+That alone moved the lower bound from 0.70 to 0.70, because the count of missing attempts was scaled by the workers of a trial, which cancelled the shift. With the plain count it is 0.37, at a true 0.43.
+The count is a lower bound, so lost workers of a shared trial now cost more: a bound of 0.13 in place of 0.22, with a quarter lost. It takes up to five further rounds.
+The test is `test_omitted_private_tests_of_a_trial_with_a_mean_do_not_pass`.

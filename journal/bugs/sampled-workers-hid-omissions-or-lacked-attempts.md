@@ -70,3 +70,4 @@ failures too. And fewer uneven trials count as planned only if both sides look s
 
 Without `--expected-tests`, a baseline that has lost a fifth of its attempts still hides as many omitted failures, in 25 of 30 gates. With equally many trials it always did.
 With fewer, the gate used to be inconclusive, because it took the baseline's fewer trials for lost ones.
+A [later fix](further-epochs-hid-lost-shards.md) restored that.

@@ -396,12 +396,13 @@ class SurveySummary(msgspec.Struct, frozen=True, kw_only=True):
     has_equal_worker_totals: bool = False  # summed over its records, each has as many tests
     has_trials: bool = False  # every record declares one
     # By the tests that a worker's records of one trial name and score, summed over its distinct
-    # sets of IDs. A worker that has only run retries is left out.
+    # sets of IDs that add a test. A worker that has only run retries is left out.
     worker_counts_by_size: dict[int, int] = {}
     retry_worker_count: int = 0  # those that are left out
     # If workers have trials of their own and differ in their tests: the first of consecutive
     # numbers that name those trials.
     first_trial_number: int | None = None
+    absent_trial_count: int = 0  # the numbers that such trials skip, if they are not consecutive
     has_distinct_tests: bool = False  # there are nearly as many distinct sets of tests as workers
     has_reruns: bool = False  # some `retry` proves that an earlier execution started
     may_lack_lower_retries: bool = False  # no record has the retry 0, or some have a start time

@@ -77,9 +77,8 @@ class ComparedDesign:
             at_least=0,
             score_range=(0, 1),
             allow_informative_branch_size=True,
-            allow_different_tests=self.has_different_tests,
             where={"parity": "0"} if self.is_sliced else None,
-            **options,
+            **{"allow_different_tests": self.has_different_tests} | options,
         )
 
 

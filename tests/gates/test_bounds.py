@@ -274,6 +274,35 @@ def test_omitted_private_tests_of_a_mixed_run_do_not_pass(has_trials, missing_sc
     assert forkline.evaluate_gate(records, at_least=0.6, **options).decision != "pass"
 
 
+def build_rostered_run(private_rate, trial_count):
+    """Return workers with shared and private tests in `trial_count` trials, and their roster."""
+    records = draw_shared_and_private_tests(0, 0.8, private_rate)
+    records = [x | {"trial": f"seed-{n % trial_count}"} for n, x in enumerate(records)]
+    return records, [
+        {"worker_id": x["worker_id"], "trial": x["trial"], "tests": list(x["scores"])}
+        for x in records
+    ]
+
+
+@pytest.mark.parametrize("missing_score", [None, 0])
+@pytest.mark.parametrize("trial_count", [1, 4])
+def test_omitted_private_tests_of_a_trial_with_a_mean_do_not_pass(trial_count, missing_score):
+    records, roster = build_rostered_run(0.4, trial_count)
+    for record in records[1:]:
+        record["scores"] = {x: y for x, y in record["scores"].items() if y or "shared" in x}
+    records[0] = convert_to_mean(records[0])
+    options = {"score_range": (0, 1), "roster": roster, "missing_score": missing_score}
+    assert forkline.evaluate_gate(records, at_least=0.6, **options).decision != "pass"
+
+
+def test_tests_of_means_are_not_missing_beside_an_omitted_test_of_their_trial():
+    records, roster = build_rostered_run(0.8, 1)
+    records[-1]["scores"].popitem()
+    records[:60] = map(convert_to_mean, records[:60])
+    report = forkline.evaluate_gate(records, at_least=0.6, score_range=(0, 1), roster=roster)
+    assert report.decision == "pass"
+
+
 def test_equal_shifts_to_the_estimates_by_test_cancel():
     sides = [draw_shared_and_private_tests(seed, 0.3, 0.9) for seed in (0, 1)]
     for records in sides:

@@ -45,6 +45,10 @@ def test_complete_runs_keep_their_decision(design):
         # Nothing shows that the smaller side has lost no worker, so it may lack that many.
         assert sum(part.share for part in report.missing.parts) <= 1 - worker_ratio + 0.05
         return
+    if design.trials == "own" and design.assignment == "sampled" and worker_ratio < 1:
+        # The smaller side may have lost its last numbers, unless the option declares its plan.
+        assert sum(part.share for part in report.missing.parts) <= 1 - worker_ratio + 0.05
+        report = design.evaluate_gate(*runs, allow_different_tests=True)
     if design.min_size_share == 1 and (design.trials != "shared" or worker_ratio == 1):
         assert not report.missing.parts
     # Workers that are uneven by design can differ in size by chance, which costs some width.

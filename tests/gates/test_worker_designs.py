@@ -402,7 +402,38 @@ def test_largest_worker_that_omits_failures_does_not_limit_the_lack():
     assert max(part.share for part in list_missing_parts(*runs)) > 0.25
 
 
-def test_known_suite_shows_omitted_failures_beside_a_baseline_with_losses():
+@pytest.mark.parametrize("options", [{}, {"expected_tests": 200}, {"allow_different_tests": True}])
+def test_losses_of_a_smaller_baseline_hide_no_omitted_failures(options):
     runs = draw_epochs(6, 4, 0.5, 0), draw_epochs(3, 4, 0, 0.2)
-    report = forkline.evaluate_gate(*runs, at_least=0, expected_tests=200, score_range=(0, 1))
+    report = forkline.evaluate_gate(*runs, at_least=0, score_range=(0, 1), **options)
+    assert report.decision != "pass"
+
+
+def build_shards(sizes, trial):
+    """Return workers that pass consecutive ranges of tests."""
+    tests = iter(range(sum(sizes)))
+    return [
+        {"worker_id": f"{trial}-{index}", "trial": trial}
+        | {"scores": {f"t{next(tests)}": 1 for _ in range(size)}}
+        for index, size in enumerate(sizes)
+    ]
+
+
+def add_streamed_records(records):
+    return records + [x | {"scores": dict([item])} for x in records for item in x["scores"].items()]
+
+
+def test_complete_uneven_shards_lack_none_beside_more_seeds():
+    baseline = [x for seed in "abc" for x in build_shards([120], seed)]
+    assert not list_missing_parts(build_shards([60, 40, 20], "a"), baseline)
+
+
+def test_streamed_records_are_no_further_attempts():
+    records = [x | {"trial": x["worker_id"]} for x in build_shards([60, 30], "a")]
+    assert not list_missing_parts(add_streamed_records(records), records)
+
+
+def test_streamed_records_hide_no_omitted_tests():
+    records = add_streamed_records(build_shards([25] * 4, "a"))
+    report = forkline.evaluate_gate(records, at_least=0.8, expected_worker_tests=50)
     assert report.decision != "pass"

@@ -7,12 +7,10 @@ import pytest
 import forkline
 from forkline.errors import ConflictError
 from tests.cli.gate_inputs import BASELINE, BETTER, WORSE, build_records
-from tests.gates.attempt_layouts import convert_to_mean
 from tests.gates.builders import gate_difference, gate_records
 from tests.gates.random_designs import ComparedDesign
-from tests.gates.test_bounds import draw_shared_and_private_tests
 from tests.gates.test_worker_designs import draw_epochs
-from tests.gates.worker_designs import omit_failures
+from tests.gates.worker_designs import draw_sampled_run, omit_failures
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 
 
@@ -100,23 +98,16 @@ def test_more_shards_with_replicas_in_one_trial_hide_no_omitted_failures(has_tri
     assert_correct(report.decision != "pass", report.gate_interval)
 
 
-@xfail_with_trigger("no slot says which tests of its trial a record with only a mean covers")
-def test_omitted_private_tests_of_a_trial_with_a_mean_do_not_pass(has_trigger):
-    records = [x | {"trial": "seed-0"} for x in draw_shared_and_private_tests(0, 0.8, 0.4)]
-    roster = [
-        {"worker_id": x["worker_id"], "trial": "seed-0", "tests": list(x["scores"])}
-        for x in records
-    ]
-    for record in records[1:]:
-        record["scores"] = {x: y for x, y in record["scores"].items() if y or "shared" in x}
-    records[0] = convert_to_mean(records[0]) if has_trigger else records[0]
-    report = forkline.evaluate_gate(records, at_least=0.6, score_range=(0, 1), roster=roster)
-    assert_correct(report.decision != "pass", report.gate_interval)
-
-
-@xfail_with_trigger("without a known suite, shards that both lack a fifth look like samples")
-def test_losses_of_the_baseline_hide_no_omitted_failures(has_trigger):
-    runs = draw_epochs(6, 4, 0.5, 0), draw_epochs(3, 4, 0, 0.2)
+@xfail_with_trigger("without a known suite, attempts that both sides lack count as unplanned")
+def test_equal_losses_of_the_baseline_hide_no_omitted_failures(has_trigger):
+    runs = draw_epochs(4, 10, 0.5, 0), draw_epochs(4, 10, 0, 0.2)
     options = {} if has_trigger else {"expected_tests": 200}
     report = forkline.evaluate_gate(*runs, at_least=0, score_range=(0, 1), **options)
     assert_correct(report.decision != "pass", report.gate_interval)
+
+
+@xfail_with_trigger("with allow_different_tests, lost last trials look like a smaller plan")
+def test_lost_last_trials_pass_no_worse_model(has_trigger):
+    runs = draw_sampled_run(0, 0.6, 64, 64)[:48], draw_sampled_run(1, 0.5, 64, 64)
+    report = forkline.evaluate_gate(*runs, at_least=0, allow_different_tests=has_trigger)
+    assert_correct(report.decision != "pass", report.gate_interval)  # 0.45 if the lost ones fail

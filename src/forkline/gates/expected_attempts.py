@@ -18,6 +18,7 @@ from forkline.gates.sampled_tests import (
     has_binomial_counts,
     has_collisions_of_samples,
     varies_from_other_run,
+    varies_like_samples,
 )
 from forkline.gates.size_distribution import (
     MIN_WHOLE_SHARE,
@@ -248,7 +249,7 @@ class _RunAttempts:
     def count_absent_trials(self, other: "_RunAttempts") -> AbsentAttempts:
         """Return the trials that tests lack, declared or not, other than a missing worker's."""
         if self._is_declared:
-            candidates = [self._count_declared_trials(other)]
+            candidates = [self._count_declared_trials(other), self._count_skipped_trials(other)]
         else:
             candidates = [self._spread_trials(self._count_absent_workers(other))]
             if self._may_have_partial_workers and self._overlap >= _MIN_PENDING_OVERLAP:
@@ -280,8 +281,11 @@ class _RunAttempts:
         if self._has_any_order and not counts.has_private_trials:
             # The first records of a run may have one passed trial of each test, and not the same.
             max_count = counts.declared_trial_count
+        lack_limit = (
+            math.inf if self._may_lack_workers(other) else self._bound_lack_of_workers(other)
+        )
         # Whole workers omit nothing, so only their draws explain the difference from `other`.
-        has_own_draws = not self._bound_lack_of_workers(other) and all(
+        has_own_draws = not lack_limit and all(
             run._shares_trials and run._sizes.are_whole for run in (self, other)
         )
         if has_own_draws and not other._is_balanced:
@@ -294,7 +298,7 @@ class _RunAttempts:
             return self._count_lacking_trials(max_count)
         if self._is_paired:  # Each side has drawn its own tests, so only the totals compare.
             total = sum(min(max_count, x.other_trial_count) * x.test_count for x in self._tests)
-            count = total - self._pair_count
+            count: float = total - self._pair_count
             if (
                 other.counts.has_flat_lists
                 and self._has_one_record_each
@@ -303,10 +307,12 @@ class _RunAttempts:
                 lack = other._survey.largest_sample_total - self._survey.largest_sample_total
                 count = min(count, lack)
             # Such totals differ by chance, and `count_short_workers` compares the sizes instead.
-            lack_limit = self._bound_lack_of_workers(other)
-            absent = self._spread_trials(min(count, lack_limit) - self._count_missing_trials())
+            count = max(min(count, lack_limit), self._count_lack_of_balance(other))
+            absent = self._spread_trials(count - self._count_missing_trials())
             # In a known suite, uneven workers lack what the totals of further ones would offset.
-            is_even = self._sizes.are_whole or self._sizes.are_mostly_largest
+            is_even = self._sizes.are_even or (
+                self._sizes.nearly_match(other._sizes) and self._are_both_sampled(other)
+            )
             if self._has_suite and not is_even:
                 absent = replace(absent, is_uniform=False)
                 return max(absent, self._count_lacking_trials(max_count), key=lambda x: x.share)
@@ -315,6 +321,29 @@ class _RunAttempts:
         elif not (self._has_suite or self._may_have_partial_workers):
             return AbsentAttempts()
         return self._count_lacking_trials(max_count)
+
+    def _count_lack_of_balance(self, other: "_RunAttempts") -> float:
+        """Return the trials that would raise its ratio of mean to largest count to `other`'s."""
+        is_complete = self._sizes.are_whole and self._shows_lost_workers(other)
+        has_tiers = any(run._has_tiers or run._has_common_tests for run in (self, other))
+        if is_complete or has_tiers or self._are_both_sampled(other):
+            return 0.0
+        other_share = other._overlap / other._max_count
+        return other_share * self._max_count * self._test_count - self._pair_count
+
+    def _count_skipped_trials(self, other: "_RunAttempts") -> AbsentAttempts:
+        """Return an average trial for each gap in the trials' numbers, unless `other` has those."""
+        numbering, other_numbering = (
+            (run._survey.absent_trial_count, run.counts.declared_trial_count)
+            for run in (self, other)
+        )
+        if numbering == other_numbering or self._result.expected_workers:
+            return AbsentAttempts()
+        count = min(
+            self._pair_count * numbering[0] / numbering[1],
+            self._max_count * self._test_count - self._pair_count,
+        )
+        return replace(self._spread_trials(count), is_uniform=False)
 
     def _bound_lack_of_workers(self, other: "_RunAttempts") -> float:
         """Return the most attempts by which its workers are short, or inf if some may be lost."""
@@ -332,6 +361,21 @@ class _RunAttempts:
         # Fewer workers that divide the same tests are larger, even with omitted attempts.
         is_size_known = sizes.are_mostly_largest
         return max(count, sizes.count_shortfall(sizes.largest, 0)) if is_size_known else math.inf
+
+    def _may_lack_workers(self, other: "_RunAttempts") -> bool:
+        """Return whether it has fewer workers than `other`, and losses may explain a difference.
+
+        Further workers of `other` offset its own losses, so those must be counted too.
+        """
+        if self._result.worker_count >= other._result.worker_count:
+            return False
+        # The loss of the last numbers leaves no gap, so numbers alone show no smaller plan.
+        is_planned = self._result.expected_workers or self._options.allow_different_tests
+        shows_workers = other._shows_lost_workers(self) or other._survey.absent_trial_count
+        shows_attempts = (
+            other._sizes.are_whole and self._sizes.are_even
+        ) or self._are_both_sampled(other)
+        return not (is_planned and shows_workers and shows_attempts)
 
     def _shows_lost_workers(self, other: "_RunAttempts") -> bool:
         """Return whether a lost worker would be missing, or leave a gap in the trials' numbers."""
@@ -383,7 +427,11 @@ class _RunAttempts:
 
         Smaller workers alone show no lack, because more workers may divide the same attempts.
         """
-        if not self._can_compare_sizes(other) or self._sizes.are_whole:
+        if (
+            not self._can_compare_sizes(other)
+            or self._sizes.are_whole
+            or self._has_whole_shards(other)
+        ):
             return AbsentAttempts()
         share = max(
             self._measure_lack_of_samples(other),
@@ -394,6 +442,15 @@ class _RunAttempts:
         if (count := round(self._pair_count * self._holder_ratio * share / (1 - share))) <= 0:
             return AbsentAttempts()
         return AbsentAttempts(count * self.counts.repeat_count, share, is_uniform=False)
+
+    def _has_whole_shards(self, other: "_RunAttempts") -> bool:
+        """Return whether all tests of `other` have equally many trials here, of one worker each."""
+        return (
+            self._is_declared
+            and self._is_balanced
+            and self._sizes.total == self._own_pair_count
+            and self._test_count == sum(x.test_count for x in other._own_tests)
+        )
 
     def _can_compare_sizes(self, other: "_RunAttempts") -> bool:
         return self._is_paired and self._has_counted_sizes and other._has_counted_sizes
@@ -421,6 +478,19 @@ class _RunAttempts:
         other_counts.pop(other._sizes.worker_count, None)
         holder_count = self.counts.declared_trial_count or self._sizes.worker_count
         return varies_from_other_run(self._tests, other_counts, holder_count)
+
+    def _are_both_sampled(self, other: "_RunAttempts") -> bool:
+        """Return whether this run and `other` each have the counts of samples."""
+        return self._has_sampled_counts(other) and other._has_sampled_counts(self)
+
+    def _has_sampled_counts(self, other: "_RunAttempts") -> bool:
+        """Return whether its tests vary in their trials too much for shards with some losses."""
+        counts = _count_tests_by_trials(self._own_tests)
+        counts.pop(self._sizes.worker_count, None)
+        counts[0] = sum(x.test_count for x in other._own_tests) - self._test_count
+        return varies_like_samples(
+            counts, self.counts.declared_trial_count or self._sizes.worker_count
+        )
 
     def _has_samples_like(self, other: "_RunAttempts") -> bool:
         """Return whether each worker brings its own tests, so that sizes compare in any number."""

@@ -10,6 +10,7 @@ from collections.abc import Collection, Mapping, Sequence
 
 # Shards that have lost a share s of their attempts have about s times the variance of samples.
 _MIN_VARIANCE_RATIO = 0.2
+_MIN_SAMPLED_VARIANCE_RATIO = 0.5  # for a waiver, which lossy shards must not get
 _MAX_VARIANCE_Z_SCORE = 3.0
 
 
@@ -45,6 +46,12 @@ def varies_from_other_run(
         groups[other_count][0] = max(0, test_count - groups[other_count].total())
     observed, expected, _ = _sum_variances([groups[x] for x in other_counts], holder_count)
     return observed >= _MIN_VARIANCE_RATIO * expected > 0
+
+
+def varies_like_samples(counts: Mapping[int, int], holder_count: int) -> bool:
+    """Return whether `counts`, the tests by their holders, vary more than half-lost shards do."""
+    observed, expected, _ = _sum_variances([counts], holder_count)
+    return observed >= _MIN_SAMPLED_VARIANCE_RATIO * expected > 0
 
 
 def has_binomial_counts(counts: Mapping[int, int], holder_count: int) -> bool:

@@ -34,6 +34,14 @@ class WorkerSizes:
     def are_mostly_largest(self) -> bool:
         return 2 * self._counts.get(self.largest, 0) > self.worker_count
 
+    @property
+    def are_even(self) -> bool:
+        return self.are_whole or self.are_mostly_largest
+
+    def nearly_match(self, other: "WorkerSizes") -> bool:
+        """Return whether they are those of `other`, which are even, less a few omitted tests."""
+        return self.largest == other.largest and self.are_nearly_even and other.are_even
+
     def count_shortfall(self, full_size: int, max_rerun_count: int) -> int:
         """Return the tests that workers lack of `full_size`, other than shards or reruns."""
         shortfall, rerun_count = 0, self.count_reruns(full_size, max_rerun_count)

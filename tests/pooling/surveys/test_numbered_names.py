@@ -2,7 +2,11 @@
 
 import pytest
 
-from forkline.pooling.surveys.numbered_names import find_first_number
+from forkline.pooling.surveys.numbered_names import (
+    count_absent_numbers,
+    find_first_number,
+    parse_numbers,
+)
 
 
 @pytest.mark.parametrize(
@@ -20,4 +24,20 @@ from forkline.pooling.surveys.numbered_names import find_first_number
     ],
 )
 def test_first_number_is_that_of_names_without_a_gap(names, expected):
-    assert find_first_number(names) == expected
+    assert find_first_number(parse_numbers(names)) == expected
+
+
+@pytest.mark.parametrize(
+    ("numbers", "expected"),
+    [
+        (set(), 0),
+        ({7}, 0),
+        ({0, 1, 2}, 0),
+        ({3, 4, 8}, 3),
+        ({0, 10, 20}, 0),
+        ({0, 10, 30}, 1),
+        ({42, 123, 1337}, 0),
+    ],
+)
+def test_absent_numbers_are_the_gaps_of_a_dense_sequence(numbers, expected):
+    assert count_absent_numbers(numbers) == expected

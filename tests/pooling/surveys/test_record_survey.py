@@ -47,6 +47,25 @@ def test_worker_counts_only_if_it_adds_a_test(executions, retry_worker_count, is
     assert survey_records(records).summary.retry_worker_count == retry_worker_count
 
 
+@pytest.mark.parametrize("partition_count", [1, 3])
+@pytest.mark.parametrize(
+    ("test_lists", "expected_size"),
+    [
+        (["a", "b", "c", "abc"], 3),
+        (["a", "ab", "abc", "abcd"], 4),
+        (["a", "b", "cd", "efg"], 7),
+        (["a", "b", "c", "d", "ab", "cde"], 5),
+    ],
+)
+def test_size_of_a_worker_omits_records_that_add_no_test(
+    test_lists, expected_size, partition_count
+):
+    records = [build_record(worker, tests) for worker in "vw" for tests in test_lists]
+    records.append(build_record("v", "a", trial="1"))
+    sizes = survey_records(records, partition_count).summary.worker_counts_by_size
+    assert sizes == {expected_size: 1, 1: 1}  # The second worker only repeats the first.
+
+
 def count_reported_workers(records, partition_count=1):
     worker_count = len({record["worker_id"] for record in records})
     return worker_count - survey_records(records, partition_count).summary.retry_worker_count

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from forkline.pooling.design.executions import resolve_declarations
 from forkline.pooling.design.tag_clusters import TaggedTests, find_cluster_tags
 from forkline.pooling.index.score_index import MEAN_SUM
+from forkline.pooling.means.declarations import number_pairs
 from forkline.pooling.numerics.arithmetic import compute_critical_value
 from forkline.pooling.numerics.arrays import Array, hash_array
 from forkline.pooling.queries.evidence_queries import RecordColumns, Rounds
@@ -80,50 +81,70 @@ def add_per_test_shift(
     count = int(column.test_counts[is_counted].sum())
     null_count = int(columns.metrics.test_counts[is_first].sum()) - count
     sample = _select_scored_records(columns, metric, None, omits_retries=True)
-    planned = _add_unmet_placeholders(sample, columns, options)
-    scores: list[float | None] = [None] * 3
     score = options.get_missing_score(metric)
-    if (null_count or planned) and not isinstance(score, str):
-        scores = [score] * 3
-    elif (null_count or planned) and score == "unknown" and result.score_range:
-        scores = [None, *result.score_range]
-    shifts = dict[float | None, float]()
-    for value in dict.fromkeys(scores):
-        selected = planned if planned and value is not None else sample
-        [totals] = yield [TotalsQuery(selected.reselect(imputed_score=value))]
-        missing_count: float = null_count
-        if selected is planned:
-            [scored] = yield [TotalsQuery(selected)]
-            missing_count = count * (totals.worker_test_count / scored.worker_test_count - 1)
-        mean = total / count
-        if value is not None:
-            mean = (total + value * missing_count) / (count + missing_count)
-        shifts[value] = totals.compute_mean() - mean
-    design = replace(result.design, per_test_shift=tuple(map(shifts.__getitem__, scores)))
-    return replace(result, design=design)
+
+    def measure_shifts(planned: Sample | None) -> Rounds[list[float]]:
+        scores: list[float | None] = [None] * 3
+        if (null_count or planned) and not isinstance(score, str):
+            scores = [score] * 3
+        elif (null_count or planned) and score == "unknown" and result.score_range:
+            scores = [None, *result.score_range]
+        shifts = dict[float | None, float]()
+        for value in dict.fromkeys(scores):
+            selected = planned if planned and value is not None else sample
+            [totals] = yield [TotalsQuery(selected.reselect(imputed_score=value))]
+            missing_count: float = null_count
+            if selected is planned:
+                [scored] = yield [TotalsQuery(selected)]
+                # The workers of one trial count once here, so this is a lower bound.
+                missing_count = max(null_count, totals.worker_test_count - scored.worker_test_count)
+            mean = total / count
+            if value is not None:
+                mean = (total + value * missing_count) / (count + missing_count)
+            shifts[value] = totals.compute_mean() - mean
+        return [shifts[value] for value in scores]
+
+    first, *others = _list_planned_samples(sample, columns, options)
+    shift, low, high = yield from measure_shifts(first)
+    for planned in others:
+        _, other_low, other_high = yield from measure_shifts(planned)
+        low, high = min(low, other_low), max(high, other_high)
+    return replace(result, design=replace(result.design, per_test_shift=(shift, low, high)))
 
 
-def _add_unmet_placeholders(
+def _list_planned_samples(
     sample: Sample, columns: RecordColumns, options: PoolingOptions
-) -> Sample | None:
-    """Return `sample` with the roster's unreported scores, or None if there are none.
+) -> list[Sample | None]:
+    """Return `sample` with each set of scores that the roster may lack, or None for an empty set.
 
-    A record with only a mean fills no slot, so the entries of its worker and trial are left out.
+    A record with only a mean fills no slot, so it may have reported the tests of any entry of its
+    trial. The first set omits all those, and the second only those with its worker or its tests.
     """
     planned = columns.with_placeholders
     if not (planned and planned.count_missing_cells):
-        return None
+        return [None]
     workers, trials = planned.worker_indexes, planned.trial_indexes
     is_mean = (planned.metrics.test_counts == 0) & ~planned.is_placeholder
-    has_mean = np.where(
-        trials >= 0, np.isin(trials, trials[is_mean]), np.isin(workers, workers[is_mean])
-    )
-    if not len(rows := np.flatnonzero((planned.count_missing_cells()[0] > 0) & ~has_mean)):
-        return None
-    positions = np.union1d(sample.grouping.positions, rows)
-    selection = ScoreSelection(resolve_declarations(planned, options.branch_depth).executions)
-    grouping = Grouping.from_groups(positions, np.zeros_like(positions), selection)
-    return replace(sample, grouping=grouping)
+
+    def mark_means(keys: Array) -> Array:
+        return np.isin(keys, keys[is_mean])
+
+    is_unmet = planned.count_missing_cells()[0] > 0
+    may_have_mean = np.where(trials >= 0, mark_means(trials), mark_means(workers))
+    row_sets = [np.flatnonzero(is_unmet & ~may_have_mean)]
+    if (is_uncertain := is_unmet & may_have_mean & (trials >= 0)).any():
+        for keys in workers, planned.test_set_indexes:
+            is_uncertain &= ~mark_means(number_pairs(trials, keys))
+        if is_uncertain.any():
+            row_sets.append(np.union1d(row_sets[0], np.flatnonzero(is_uncertain)))
+
+    def add_placeholders(rows: Array) -> Sample:
+        positions = np.union1d(sample.grouping.positions, rows)
+        selection = ScoreSelection(resolve_declarations(planned, options.branch_depth).executions)
+        grouping = Grouping.from_groups(positions, np.zeros_like(positions), selection)
+        return replace(sample, grouping=grouping)
+
+    return [add_placeholders(rows) if len(rows) else None for rows in row_sets]
 
 
 def _find_first_records(columns: RecordColumns) -> Array:

@@ -22,6 +22,7 @@ from forkline.pooling.index import copy_table
 from forkline.pooling.index.copy_table import FIELDS, METADATA_SIZE, NOTE, TEST_COUNT, CopySet
 from forkline.pooling.numerics.arrays import Array
 from forkline.pooling.queries.evidence_queries import RecordColumns, Rounds
+from forkline.pooling.queries.holder_queries import NewTestsQuery
 from forkline.pooling.structure.declared_trials import (
     find_first_executions,
     find_reruns,
@@ -29,7 +30,12 @@ from forkline.pooling.structure.declared_trials import (
 )
 from forkline.pooling.surveys.arrival_order import add_arrival_order
 from forkline.pooling.surveys.import_survey import summarize_imports
-from forkline.pooling.surveys.numbered_names import find_first_trial_number
+from forkline.pooling.surveys.numbered_names import (
+    count_absent_numbers,
+    find_first_number,
+    list_own_trial_names,
+    parse_numbers,
+)
 from forkline.records.export_ids import ExportCounter, format_export_id
 from forkline.records.export_mark import ID_EXPORT_FIELD, list_marked_gaps, select_export_marks
 from forkline.records.record_limits import (
@@ -59,13 +65,13 @@ class RecordSurvey(msgspec.Struct, frozen=True):
 def compute_survey(
     columns: RecordColumns, *, is_stored_run: bool = False, has_order: bool = True
 ) -> Rounds[RecordSurvey]:
-    """Return the survey of `columns`. It takes at most one round."""
+    """Return the survey of `columns`. It takes at most two rounds."""
     if not len(columns.record_ids):
         return RecordSurvey()
     positions, copies = columns.copies.list_copies()
     kept = copies.take(_find_kept_copies(columns.copies, positions, copies), axis=0)
     is_first = yield from find_first_executions(columns, kept[:, TEST_COUNT])
-    summary = _count_tests(columns, kept.T.astype(np.int64), is_first)
+    summary = yield from _count_tests(columns, kept.T.astype(np.int64), is_first)
     if has_order:
         summary = add_arrival_order(summary, columns)
     if copies[:, NOTE].max() < 0:
@@ -149,7 +155,27 @@ def _reduce_groups(function: Any, groups: Array, values: Array) -> Array:
     return results[results > 0]
 
 
-def _count_tests(columns: RecordColumns, kept: Array, is_first: Array) -> SurveySummary:
+def _find_repeated_sets(
+    columns: RecordColumns, rows: Array, jobs: Array, sizes: Array
+) -> Rounds[Array]:
+    """Return which sets of tests add none to the larger sets of their job, as streamed ones do.
+
+    The arrays have a record, the job and the size of each set. The size is 0 if the set has IDs
+    without a score, because another record may score those.
+    """
+    is_repeated = np.zeros(len(rows), np.bool_)
+    max_sizes = np.zeros(jobs.max() + 1, np.int64)
+    np.maximum.at(max_sizes, jobs, sizes)
+    is_smaller = (sizes > 0) & (sizes < max_sizes[jobs])
+    if is_smaller.any():
+        sets = np.flatnonzero((sizes > 0) & np.isin(jobs, jobs[is_smaller]))
+        sets = sets[np.lexsort((columns.test_set_hashes[rows[sets]], -sizes[sets], jobs[sets]))]
+        [counts] = yield [NewTestsQuery(rows[sets], jobs[sets])]
+        is_repeated[sets] = counts == 0
+    return is_repeated
+
+
+def _count_tests(columns: RecordColumns, kept: Array, is_first: Array) -> Rounds[SurveySummary]:
     tests, samples, paths = kept[TEST_COUNT], kept[copy_table.SAMPLE_COUNT], columns.node_indexes
     sizes, totals = _reduce_groups(np.maximum, paths, tests), _reduce_groups(np.add, paths, tests)
     scored_tests = np.minimum(tests, samples)
@@ -159,8 +185,17 @@ def _count_tests(columns: RecordColumns, kept: Array, is_first: Array) -> Survey
     jobs = np.unique(paths << 32 | columns.trial_indexes + 1, return_inverse=True)[1]
     test_sets, indexes = np.unique(jobs << 32 | columns.test_set_indexes, return_inverse=True)
     set_sizes = _reduce_groups(np.maximum, indexes, tests if has_episodes else scored_tests)
+    if len(test_sets) > jobs.max() + 1:
+        rows = np.empty_like(test_sets)
+        rows[indexes] = np.arange(len(indexes))
+        is_scored = (set_sizes == tests[rows]) & (kept[copy_table.IS_FLAT, rows] == 0)
+        is_repeated = yield from _find_repeated_sets(
+            columns, rows, test_sets >> 32, set_sizes * is_scored
+        )
+        set_sizes = set_sizes * ~is_repeated
     job_sizes = _reduce_groups(np.add, test_sets >> 32, set_sizes)[np.bincount(jobs, is_first) > 0]
     size_counts = np.column_stack(np.unique(job_sizes, return_counts=True))
+    trial_numbers = parse_numbers(list_own_trial_names(columns))
     return SurveySummary(
         min_worker_test_count=int(sizes.min()),
         total_test_count=int(totals.sum()),
@@ -172,7 +207,8 @@ def _count_tests(columns: RecordColumns, kept: Array, is_first: Array) -> Survey
         has_equal_worker_totals=not np.ptp(totals),
         has_trials=bool(columns.trial_indexes.min() >= 0),
         worker_counts_by_size=dict(size_counts.tolist()),
-        first_trial_number=find_first_trial_number(columns),
+        first_trial_number=find_first_number(trial_numbers),
+        absent_trial_count=count_absent_numbers(trial_numbers),
         has_distinct_tests=len(sizes) * MIN_WHOLE_SHARE <= int(columns.test_set_indexes.max()) + 1,
         has_reruns=bool(find_reruns(columns).any()),
         may_lack_lower_retries=may_lack_lower_retries(columns),

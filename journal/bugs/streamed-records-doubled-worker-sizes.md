@@ -1,0 +1,16 @@
+# Streamed records doubled the sizes of workers
+
+**Found by** an independent tester (a model).
+
+**How it showed.** Shards that sent a record for each test, and then one with all, omitted half of their tests and passed `--expected-worker-tests`.
+A live Inspect AI run with tasks of 60 and 30 samples made complete logs lack half of their attempts. Complete shards of 60, 40 and 20 tests lacked attempts beside three seeds.
+
+**Cause.** A worker's size was the sum over its distinct sets of tests, so a score in two records counted twice, like a second worker in the trial.
+In the last case, the gate allowed for omissions by workers that share a test of a trial, although each test had one worker.
+
+**Fix.** The size omits a set that adds no test to the worker's larger sets in that trial. Sets that overlap in part still add up, because the query counts classes of tests.
+If all of the other side's tests have equally many trials, each from one worker, sizes show no lack.
+
+**Cost.** One more round of the survey, only if a worker has sets of different sizes in one trial.
+
+**Tests.** `test_size_of_a_worker_omits_records_that_add_no_test`, and the last three of `tests/gates/test_worker_designs.py`.
