@@ -14,9 +14,9 @@ from msgspec.structs import replace
 from forkline.pooling.design.executions import resolve_declarations
 from forkline.pooling.design.tag_clusters import TaggedTests, find_cluster_tags
 from forkline.pooling.index.score_index import MEAN_SUM
-from forkline.pooling.means.declarations import number_pairs
 from forkline.pooling.numerics.arithmetic import compute_critical_value
 from forkline.pooling.numerics.arrays import Array, hash_array
+from forkline.pooling.numerics.key_groups import find_first_rows
 from forkline.pooling.queries.evidence_queries import RecordColumns, Rounds
 from forkline.pooling.queries.moment_queries import TotalsQuery
 from forkline.pooling.queries.score_queries import Executions, Grouping, Sample, ScoreSelection
@@ -134,7 +134,7 @@ def _list_planned_samples(
     row_sets = [np.flatnonzero(is_unmet & ~may_have_mean)]
     if (is_uncertain := is_unmet & may_have_mean & (trials >= 0)).any():
         for keys in workers, planned.test_set_indexes:
-            is_uncertain &= ~mark_means(number_pairs(trials, keys))
+            is_uncertain &= ~mark_means(find_first_rows(trials + 1, keys))
         if is_uncertain.any():
             row_sets.append(np.union1d(row_sets[0], np.flatnonzero(is_uncertain)))
 
