@@ -42,3 +42,12 @@ def test_whole_samples_of_over_half_of_the_suite_lack_nothing(has_trigger):
     records = draw_trials(0, 0.7, 24, 120 if has_trigger else 80)
     report = forkline.evaluate_gate(records, at_least=0.6, expected_tests=TEST_COUNT)
     assert_correct(report.decision == "pass", report.missing.parts)
+
+
+@xfail_with_trigger("without a baseline, trials of unequal sizes count as shards of the suite")
+def test_samples_with_small_losses_pass_a_check(has_trigger):
+    records = draw_trials(0, 0.7, 24, 50)
+    for record in records[::2] if has_trigger else ():  # 3% of all attempts
+        record["scores"] = dict(list(record["scores"].items())[3:])
+    report = forkline.evaluate_gate(records, at_least=0.6, expected_tests=TEST_COUNT)
+    assert_correct(report.decision == "pass", report.missing.parts)

@@ -55,3 +55,16 @@ def test_separate_imports_that_overlap_are_gated(has_trigger):
         records += forkline.read_records(write_table(f"{trial}.csv", "id trial score", rows))
     with expect_no_error(forkline.ConflictError):
         forkline.evaluate_gate(records, at_least=0.3)
+
+
+@xfail_with_trigger("a worker's size counts the common tests of partly overlapping records twice")
+def test_overlapping_records_of_a_worker_hide_no_omitted_tests(has_trigger):
+    """Each worker omits the 25 of its 50 tests that fail."""
+    ranges = [(0, 24), (1, 25)] if has_trigger else [(0, 24), (24, 25)]
+    records = [
+        build_record(n, name_scores([1] * (end - start), 50 * n + start)) | {"trial": "0"}
+        for n in range(8)
+        for start, end in ranges
+    ]
+    report = forkline.evaluate_gate(records, at_least=0.6, expected_worker_tests=50)
+    assert_correct(report.decision != "pass", report.gate_interval)
