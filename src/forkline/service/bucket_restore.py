@@ -17,7 +17,7 @@ from forkline.archives.tier.backup_segments import (
     ReadSegment,
     decode_segment,
 )
-from forkline.archives.tier.object_layout import ObjectLayout
+from forkline.archives.tier.object_layout import ObjectLayout, get_owner_id
 from forkline.backup_schema import RestoredSegment, SegmentRestoration
 from forkline.errors import ConflictError, CorruptDataError, NotFoundError, UnavailableError
 from forkline.metadata.change_log import SERIES_KEY
@@ -35,6 +35,7 @@ MAX_TRANSACTION_RUNS = 120  # etcd allows 128 comparisons
 MAX_TRANSACTION_BYTES = 2**19
 MAX_CONCURRENT_TRANSACTIONS = 2  # one that waits in etcd for 0.25 s is sent again
 CALL_TIMEOUT_SECONDS = 60.0
+HOLD_TIMEOUT_SECONDS = 5.0  # a node that cannot reach the bucket delays each request by this time
 
 
 async def list_segments(context: NodeContext, cluster_id: str) -> list[str]:
@@ -313,8 +314,23 @@ async def _witness_runs(context: NodeContext, layout: Layout, runs: list[Run]) -
             raise UnavailableError(
                 f"nodes {', '.join(missing_names)} have not stored the restored runs"
             )
+        names = [name for name in home.names if name not in missing_names]
+        if context.settings.name not in names:  # a node keeps a hold only for the runs that it has
+            await _hold_objects(context, names, runs)
 
     runs_by_home: dict[HomeGroup, list[Run]] = defaultdict(list)
     for run in runs:
         runs_by_home[layout.list_homes(run.run_id)[0]].append(run)
     await asyncio.gather(*(send_runs(*item) for item in runs_by_home.items()))
+
+
+async def _hold_objects(context: NodeContext, names: list[str], runs: list[Run]) -> None:
+    """Raise unless one of the nodes `names` holds the objects of `runs` that others may delete."""
+    streams = (stream for run in runs if run.has_foreign_objects for stream in run.streams)
+    for cluster_id in sorted({get_owner_id(s.stored_object) for s in streams if s.stored_object}):
+        requests = dict.fromkeys(names, HoldObjects(cluster_id))
+        if not await call_replicas(context.transport, requests, object, HOLD_TIMEOUT_SECONDS):
+            raise UnavailableError(
+                f"nodes {', '.join(names)} cannot write a hold on the objects of cluster "
+                f"{cluster_id} to the bucket"
+            )

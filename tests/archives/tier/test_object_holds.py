@@ -11,9 +11,10 @@ from forkline.archives.tier.object_layout import ObjectLayout
 from forkline.archives.tier.object_ownership import TAKEOVER_STEP, Claim
 from forkline.backup_schema import SegmentRestoration
 from forkline.errors import ObjectStoreError, UnavailableError
-from forkline.metadata.model import decode_value, encode_value
+from forkline.metadata.model import StoredObject, decode_value, encode_value
 from forkline.service import bucket_restore
 from tests.archives.tier.test_saved_pins import promote_cluster
+from tests.service.test_bucket_restore import SEALED, STREAM
 from tests.simulator.metadata import SimulatedStore
 from tests.simulator.object_store import LAYOUT
 from tests.simulator.steps import RUN_ID, call_ingress, start_machines
@@ -196,10 +197,10 @@ def test_copy_deletes_nothing_until_the_bucket_has_its_claim():
     simulate(steps, archive_cache_bytes=0)
 
 
-async def restore_empty_segment(cluster):
+async def restore_segment(cluster, runs=()):
     name = SegmentName(0, 1, FIRST_PASS_NUMBER).format_name(b"0")
     original = ObjectLayout("a" * 32)
-    cluster.bucket.objects[f"{original.segment_directory}/{name}"] = encode_segment([])
+    cluster.bucket.objects[f"{original.segment_directory}/{name}"] = encode_segment(list(runs))
     request = SegmentRestoration(cluster_id=original.cluster_id, segment=name)
     await call_ingress(cluster.machines[0], lambda ingress: ingress.runs.restore_segment(request))
 
@@ -214,7 +215,7 @@ def test_slow_restore_returns_with_a_hold(monkeypatch):
             return await create_runs(*arguments)
 
         monkeypatch.setattr(bucket_restore, "_create_runs", create_runs_after_release)
-        await restore_empty_segment(cluster)
+        await restore_segment(cluster)
         assert list_holds(cluster)
         await asyncio.sleep(3)
         assert not list_holds(cluster)
@@ -235,12 +236,41 @@ def test_restore_during_the_release_of_a_hold_writes_it_again(is_reply_lost):
                 raise ObjectStoreError("the reply is lost")
             await asyncio.sleep(0.2)
 
-        await restore_empty_segment(cluster)
+        await restore_segment(cluster)
         [key] = list_holds(cluster)
         bucket.delete_object = delete_with_fault
         while key not in deleted_keys:
             await asyncio.sleep(0.01)
-        await restore_empty_segment(cluster)
+        await restore_segment(cluster)
         assert list_holds(cluster) == [key]
 
     simulate(steps, 1, replication_factor=1, archive_cache_bytes=0)
+
+
+def test_restore_requires_a_hold_of_each_home_group():
+    """The node that takes the restore releases its hold once its own group needs none."""
+
+    def build_run(run_id):
+        stored = StoredObject(f"{'a' * 32}/archives/{run_id}", 1, b"")
+        stream = replace(STREAM, stream_id=f"{run_id}#0", stored_object=stored)
+        return replace(SEALED, run_id=run_id, streams=(stream,))
+
+    async def steps(cluster):
+        bucket, runs = cluster.bucket, [build_run(f"run-{index}") for index in range(12)]
+        bucket.check_metadata_writes = lambda writes: None  # another cluster has uploaded them
+        write_object, own_suffix = bucket.write_object, f"-{cluster.machines[0].settings.name}"
+
+        async def refuse_other_holds(key, content):
+            if key.startswith("holds/") and not key.endswith(own_suffix):
+                raise ObjectStoreError("the node cannot reach the bucket")
+            await write_object(key, content)
+
+        bucket.write_object = refuse_other_holds
+        for _ in range(2):  # the second request finds the runs
+            with pytest.raises(UnavailableError, match="hold"):
+                await restore_segment(cluster, runs)
+        bucket.write_object = write_object
+        await restore_segment(cluster, runs)
+        assert not all(key.endswith(own_suffix) for key in list_holds(cluster))
+
+    simulate(steps, 6, archive_cache_bytes=0)
