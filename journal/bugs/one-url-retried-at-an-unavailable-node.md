@@ -13,3 +13,6 @@
 **Cost.** During such an outage, a client with one URL replaces its connections once in 8 to 12 s. The load of those handshakes was not measured.
 
 **Tests.** `test_only_a_client_with_one_url_reconnects_after_503_and_only_once` and `test_address_that_answers_503_does_not_hide_the_second` in `tests/client/test_dialing.py`.
+
+**A correction.** A second independent tester (a model) delayed that node's replies by 0.6 s, and 5 of 30 calls still failed. A 503 after the hedge delay belongs to no round, and only a failed round
+replaced the connections. Now every overdue 503 does, and none of the 30 fails. The test is `test_503_that_ends_no_round_replaces_the_connection`.

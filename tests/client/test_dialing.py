@@ -357,3 +357,13 @@ def test_handshake_of_an_aborted_connection_raises_a_connection_error():
                 await connection.start_tls(ssl.create_default_context(), HOST)
 
     run_scenario(scenario())
+
+
+@pytest.mark.usefixtures("reconnect_after_first_round")
+def test_503_that_ends_no_round_replaces_the_connection(start_node, monkeypatch):
+    """A 503 that arrives after the hedge delay is reported with no round."""
+    monkeypatch.setattr(delivery._Delivery, "_report_failed_round", lambda self, sent_at: None)
+    node = start_node(UNAVAILABLE, acknowledge)
+    with Client(node.url, failover_seconds=60, timeout_seconds=600) as client:
+        assert client.submit("r1", RECORD) == RECORD.record_id
+    assert node.requests[0].client_port != node.requests[1].client_port

@@ -577,6 +577,9 @@ class _Delivery:
         self._failures[attempt.url] = failure
         if failure.is_reply and failure.retry is RetryScope.ANY_NODE:  # a 429, or a node's 503
             self._extend_deadline_after(time.monotonic() + failure.retry_after_seconds)
+        is_overdue = time.monotonic() - self._started_at >= RECONNECT_DELAY_SECONDS
+        if is_overdue and failure.is_reply and isinstance(failure.error, UnavailableError):
+            self._session.pool.retire_connections()
         self._has_ambiguous_failure |= failure.is_outcome_unknown
         if not self._is_refused and (failure.is_reply or self._round_failure is None):
             self._round_failure = failure
@@ -596,9 +599,6 @@ class _Delivery:
             ):
                 self._has_logged_refusal = True  # Its deadline is minutes away.
                 logger.warning("%s is retried after: %r", self._request.path, str(failure.error))
-            is_overdue = time.monotonic() - self._started_at >= RECONNECT_DELAY_SECONDS
-            if is_overdue and isinstance(failure.error, UnavailableError):
-                self._session.pool.retire_connections()
             self._cluster_window.record_success()
             self._run_window.record_failure(failure.error, sent_at, failure.retry_after_seconds)
         elif not self._attempts:
