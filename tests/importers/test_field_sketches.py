@@ -187,6 +187,9 @@ def test_few_attempts_with_another_value_hide_no_lost_tag():
         ("cost", "tier-", ["cost"]),
         ("context_tokens", "", ["context_tokens"]),
         ("length", "", ["length"]),
+        ("time_series", "", ["time_series"]),
+        ("earnings_call", "", ["earnings_call"]),
+        ("stepCount", "", []),
     ],
 )
 def test_resource_usage_is_no_lost_tag(name, prefix, expected_names):

@@ -34,8 +34,9 @@ _MEASUREMENT_WORD = re.compile(
     r"|ended|created|finished|completed|tok|toks|reasoning|rounds?|requests?|edits?|millis"
 )
 # What an attempt has consumed. Other measurements, such as a passage's length, may identify groups.
-_USAGE_WORD = re.compile(
-    r"(token|tok|step|turn|call|second|sec)s?|cost|usd|time|duration|elapsed|latency|runtime|ms"
+_USAGE_SUFFIX = re.compile(
+    r"\b((token|tok|step|turn|call|second|sec)(s| count)|cost|usd|time|duration|elapsed|latency"
+    r"|runtime|ms)( (in|out|used|total|s|sec))?$"
 )
 _GROUP_WORD = re.compile(
     r"cluster|group|family|passage|context|paragraph|article|story|doc|document|template|repo"
@@ -73,8 +74,8 @@ def _is_measurement(name: str, texts: Collection[str]) -> bool:
 
 def _is_resource_usage(sketch: FieldSketch) -> bool:
     words = _list_words(sketch.name)
-    is_usage = any(map(_USAGE_WORD.fullmatch, words)) and not any(map(_GROUP_WORD.fullmatch, words))
-    return sketch.is_numeric and is_usage
+    is_group = any(map(_GROUP_WORD.fullmatch, words))
+    return sketch.is_numeric and not is_group and bool(_USAGE_SUFFIX.search(" ".join(words)))
 
 
 def select_sketches(sketches: Iterable[FieldSketch], max_size_bytes: int) -> list[FieldSketch]:
