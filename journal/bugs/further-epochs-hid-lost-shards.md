@@ -52,6 +52,11 @@ In those, no wrong pass is new against either version. The worse models of all e
 **Cost.** Sampled or partial epochs with fewer workers than the other side are inconclusive again, unless the run has `expected_workers`, or the gate has `--allow-different-tests` or `--repeats planned`.
 `test_complete_runs_keep_their_decision` therefore gives such designs `allow_different_tests`, and bounds their lack without it.
 
+**A correction.** An independent tester (a model) then found that rule 1 refused complete runs of shared and private tests whose trials were job IDs or had one odd seed.
+Tests of every trial no longer count toward the cap, and only the gaps beyond the other side's share count. On that tester's 1,121 sound designs, those that both earlier versions passed and this one
+does not fell from 100 to 46. The wrong passes of the tables above are unchanged. Three of its 900 worse models pass again, as in 0.5.0 and before the rule.
+Ignoring all gaps of equally many trials was tried first: it left 64, and let ten worse models pass again.
+
 **What is left,** as in 0.5.0: lost last trials under `allow_different_tests`, and, without `expected_tests`, omissions beside a baseline with equally many trials that has lost as large a share.
 Both are in `tests/known_issues/test_untraced_gaps.py`.
 

@@ -9,8 +9,10 @@ A live Inspect AI run with tasks of 60 and 30 samples made complete logs lack ha
 In the last case, the gate allowed for omissions by workers that share a test of a trial, although each test had one worker.
 
 **Fix.** The size omits a set that adds no test to the worker's larger sets in that trial. Sets that overlap in part still add up, because the query counts classes of tests.
-If all of the other side's tests have equally many trials, each from one worker, sizes show no lack.
+If each of the other side's tests has every trial of the run, from one worker each, sizes show no lack.
+That rule first asked only for equally many trials. Another independent tester (a model) showed that a run then passed with only each test's best attempts, in 68 of 900 designs.
+Three remain, as in 0.5.0: their workers share one trial, and have the records of uneven shards. The correction makes 10 of 144 sound designs inconclusive again, in which uneven shards each have their own trial.
 
 **Cost.** One more round of the survey, only if a worker has sets of different sizes in one trial.
 
-**Tests.** `test_size_of_a_worker_omits_records_that_add_no_test`, and the last three of `tests/gates/test_worker_designs.py`.
+**Tests.** `test_size_of_a_worker_omits_records_that_add_no_test`, and the last four of `tests/gates/test_worker_designs.py`.

@@ -74,3 +74,25 @@ def test_last_numbers_may_be_lost_unless_the_sides_differ_by_design():
     runs = draw_samples(rng)[:18], draw_samples(rng)
     assert measure_missing_share(*runs) > 0.2  # of the 0.25 that are lost
     assert not measure_missing_share(*runs, allow_different_tests=True)
+
+
+@pytest.mark.parametrize("worker_count", [32, 40])
+def test_skipped_numbers_of_workers_with_shared_and_private_tests_are_no_lost_trials(worker_count):
+    def build_run(numbers):
+        return [
+            build_record(number, [*range(90), *range(100 + 10 * index, 110 + 10 * index)])
+            for index, number in enumerate(numbers)
+        ]
+
+    runs = build_run([*range(worker_count - 1), 99]), build_run(range(32))
+    report = forkline.evaluate_gate(*runs, at_least=0, allow_different_tests=True)
+    assert not (report.missing and report.missing.parts)
+
+
+def test_gaps_of_equally_many_trials_are_losses_only_beside_consecutive_numbers():
+    rng = random.Random(0)
+    runs = draw_samples(rng), draw_samples(rng)
+    runs[0][-1]["trial"] = "seed-42"
+    assert measure_missing_share(*runs) > 0.3  # 19 of 43 numbers
+    runs[1][-1]["trial"] = "seed-30"
+    assert not measure_missing_share(*runs)

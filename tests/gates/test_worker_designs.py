@@ -437,3 +437,16 @@ def test_streamed_records_hide_no_omitted_tests():
     records = add_streamed_records(build_shards([25] * 4, "a"))
     report = forkline.evaluate_gate(records, at_least=0.8, expected_worker_tests=50)
     assert report.decision != "pass"
+
+
+@pytest.mark.parametrize("kept_count", [1, 2])
+def test_equally_many_best_attempts_of_each_test_do_not_pass(kept_count):
+    rng, runs = random.Random(0), []
+    for pass_rate, count in (0.45, kept_count), (0.5, 3):
+        records = [{"worker_id": f"w{n}", "trial": f"seed-{n}", "scores": {}} for n in range(3)]
+        for test in range(200):
+            scores = [int(rng.random() < pass_rate) for _ in records]
+            for index in sorted(range(3), key=scores.__getitem__, reverse=True)[:count]:
+                records[index]["scores"][f"t{test}"] = scores[index]
+        runs.append(records)
+    assert forkline.evaluate_gate(*runs, at_least=0).decision != "pass"

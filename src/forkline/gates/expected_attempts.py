@@ -332,18 +332,23 @@ class _RunAttempts:
         return other_share * self._max_count * self._test_count - self._pair_count
 
     def _count_skipped_trials(self, other: "_RunAttempts") -> AbsentAttempts:
-        """Return an average trial for each gap in the trials' numbers, unless `other` has those."""
-        numbering, other_numbering = (
-            (run._survey.absent_trial_count, run.counts.declared_trial_count)
-            for run in (self, other)
-        )
-        if numbering == other_numbering or self._result.expected_workers:
+        """Return an average trial for each gap in the trials' numbers, beyond `other`'s share.
+
+        Arbitrary numbers have gaps too. So a run lacks none if `other` has gaps and equally many
+        trials, or if its tests, apart from those of every trial, have equally many.
+        """
+        trial_count, other_count = (x.counts.declared_trial_count for x in (self, other))
+        other_ratio = other._survey.absent_trial_count / max(1, other_count)
+        tests = [x for x in self._tests if x.trial_count < trial_count]
+        is_planned = self._result.expected_workers or (other_ratio and trial_count == other_count)
+        if is_planned or not tests:
             return AbsentAttempts()
-        count = min(
-            self._pair_count * numbering[0] / numbering[1],
-            self._max_count * self._test_count - self._pair_count,
+        full_count = max(x.trial_count for x in tests) * sum(x.test_count for x in tests)
+        ratio = min(
+            (1 + self._survey.absent_trial_count / trial_count) / (1 + other_ratio) - 1,
+            full_count / _count_pairs(tests) - 1,
         )
-        return replace(self._spread_trials(count), is_uniform=False)
+        return replace(self._spread_trials(ratio * self._pair_count), is_uniform=False)
 
     def _bound_lack_of_workers(self, other: "_RunAttempts") -> float:
         """Return the most attempts by which its workers are short, or inf if some may be lost."""
@@ -444,10 +449,10 @@ class _RunAttempts:
         return AbsentAttempts(count * self.counts.repeat_count, share, is_uniform=False)
 
     def _has_whole_shards(self, other: "_RunAttempts") -> bool:
-        """Return whether all tests of `other` have equally many trials here, of one worker each."""
+        """Return whether all tests of `other` have every trial of this run, from one worker each."""
         return (
-            self._is_declared
-            and self._is_balanced
+            self._is_balanced
+            and self._max_count == self.counts.declared_trial_count
             and self._sizes.total == self._own_pair_count
             and self._test_count == sum(x.test_count for x in other._own_tests)
         )
