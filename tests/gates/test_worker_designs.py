@@ -450,3 +450,15 @@ def test_equally_many_best_attempts_of_each_test_do_not_pass(kept_count):
                 records[index]["scores"][f"t{test}"] = scores[index]
         runs.append(records)
     assert forkline.evaluate_gate(*runs, at_least=0).decision != "pass"
+
+
+@pytest.mark.parametrize("worker_count", [12, 24, 36])
+def test_omitted_failures_of_replicas_that_share_a_trial_do_not_pass(worker_count):
+    rng, runs = random.Random(0), []
+    for count, pass_rate, omitted_share in (worker_count, 0.48, 0.4), (24, 0.5, 0):
+        runs.append([])
+        for index in range(count):
+            scores = {f"t{n}": int(rng.random() < pass_rate) for n in range(200)}
+            scores = {x: y for x, y in scores.items() if y or rng.random() >= omitted_share}
+            runs[-1].append({"worker_id": f"w{index}", "trial": f"s{index % 6}", "scores": scores})
+    assert forkline.evaluate_gate(*runs, at_least=0).decision != "pass"

@@ -443,13 +443,14 @@ class _RunAttempts:
             self._measure_lack_of_shared_tests(other),
             self._measure_lack_of_replicas(other),
             self._measure_lack_of_total(other),
+            self._measure_lack_of_suite(other),
         )
         if (count := round(self._pair_count * self._holder_ratio * share / (1 - share))) <= 0:
             return AbsentAttempts()
         return AbsentAttempts(count * self.counts.repeat_count, share, is_uniform=False)
 
     def _has_whole_shards(self, other: "_RunAttempts") -> bool:
-        """Return whether all tests of `other` have every trial of this run, from one worker each."""
+        """Return whether each test of `other` has every trial here, from one worker each."""
         return (
             self._is_balanced
             and self._max_count == self.counts.declared_trial_count
@@ -639,6 +640,22 @@ class _RunAttempts:
             sizes.count_shortfall(other_sizes.largest, self._count_max_reruns(other)),
         )
         return count / (present_count + count) if count > 0 else 0.0
+
+    def _measure_lack_of_suite(self, other: "_RunAttempts") -> float:
+        """Return the missing share of workers that share a trial, and each run most of the suite.
+
+        Each worker of `other` has the whole suite, so its sizes count one worker for each trial.
+        """
+        sizes, suite_size = self._sizes, other._sizes.largest
+        has_suite = other._sizes.are_even and suite_size == sum(
+            x.test_count for x in other._own_tests
+        )
+        are_replicas = (
+            self._holder_ratio > _MIN_REPLICATED_OVERLAP
+            and 2 * sizes.total > sizes.worker_count * suite_size
+        )
+        count = sizes.count_shortfall(suite_size, 0) if has_suite and are_replicas else 0
+        return count / (sizes.total + count)
 
     @property
     def _has_counted_sizes(self) -> bool:
