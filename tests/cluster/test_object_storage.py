@@ -184,6 +184,7 @@ def test_new_cluster_restores_from_the_bucket_and_takes_its_own_objects(bucket, 
         source.delete_run("deleted")
         with pytest.raises(forkline.RunSealedError):
             source.submit_many("late", generate_records(2, seed=9))
+        wait_until(lambda: count_objects() == 4, "the object is deleted, which a hold would defer")
         changed_at = time.monotonic()
         wait_until(
             lambda: (

@@ -78,6 +78,26 @@ def test_further_sights_of_restored_runs_do_not_postpone_the_copy(monkeypatch):
     asyncio.run(run_steps())
 
 
+def test_pass_that_precedes_the_report_of_a_restored_run_copies_nothing(monkeypatch):
+    async def run_steps():
+        run, loop = replace(SEALED, version=1, has_foreign_objects=True), asyncio.get_running_loop()
+        witness, runs = mock.AsyncMock(), []
+        witness.list_foreign_runs.side_effect = lambda after, _: [] if after else runs
+        replica, monitor = SimpleNamespace(context=None), mock.AsyncMock(is_usable=False)
+        holds = mock.Mock(release_holds=mock.AsyncMock())
+        copier = foreign_objects.ForeignObjectCopier(replica, witness, monitor, None, holds, None)
+        monkeypatch.setattr(copier, "_select_own_runs", mock.AsyncMock(return_value=[]))
+        with mock.patch.object(loop, "time") as get_time:
+            for fraction in 0, 0.1, 1.2:
+                assert not monitor.wait_until_usable.called
+                get_time.return_value = 10**9 + fraction * foreign_objects.QUIET_SECONDS
+                await copier.copy_objects()
+                runs[:] = [run]
+        assert monitor.wait_until_usable.called
+
+    asyncio.run(run_steps())
+
+
 def test_lost_objects_are_uploaded_from_the_cache_of_any_node(bucket, source, target):
     source.cluster.stop()
     for run_id in RUN_IDS:

@@ -89,6 +89,8 @@ class ForeignObjectCopier:
         self.has_foreign_objects, last_error = bool(runs), None
         if not runs:
             self.error = None
+            # The next pass can find a restored run in the index before `track_run` gets it.
+            self._due_at = self._loop.time() + QUIET_SECONDS
             await self._release_holds()
             return
         await self._renew_holds()
