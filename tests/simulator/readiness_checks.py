@@ -27,6 +27,7 @@ class SingleCopy(NamedTuple):
     record: bytes
     holder: Machine
     replica_names: frozenset[str]  # of all streams that the record can be in
+    other_stream_ids: frozenset[str]  # for a late record: the streams from before the seal
 
 
 class ClusterImage:
@@ -82,10 +83,11 @@ class ClusterImage:
                 if not streams or any(stream.stored_object for stream in streams):
                     continue
                 names = frozenset(streams[0].replicas).intersection(*(s.replicas for s in streams))
+                other_ids = frozenset(s.stream_id for s in run.record_streams if s not in streams)
                 for record in records:
                     holders = [machine for machine in contents if record in contents[machine]]
                     if len(holders) == 1 and holders[0] in self._node_machines:
-                        copies.add(SingleCopy(run.run_id, record, holders[0], names))
+                        copies.add(SingleCopy(run.run_id, record, holders[0], names, other_ids))
         return copies
 
     def find_groups_without_spare(self, has_two_members: bool = False) -> set[str]:
@@ -196,6 +198,8 @@ def _find_lasting_single_copies(before: ClusterImage, after: ClusterImage) -> li
 def _is_only_staged(copy: SingleCopy) -> bool:
     """Whether the holder has the record only in a staged part, which no reader can select.
 
+    Nor does a reader find a late record in a batch that missed the seal.
+
     The record is then lost already, as after a rollback of the disk to before its commit.
     """
     staged_count = total_count = 0
@@ -208,6 +212,7 @@ def _is_only_staged(copy: SingleCopy) -> bool:
                 file.cached.count(copy.record, entry.offset, entry.offset + entry.size)
                 for entry in scan_segment(salt, bytes(file.cached))[0]
                 if entry.origin.startswith(STAGING_PREFIX)
+                or entry.stream_id in copy.other_stream_ids
             )
     return staged_count == total_count
 

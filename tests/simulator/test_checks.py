@@ -7,7 +7,7 @@ import pytest
 
 from forkline.records.formats.summary_format import SUMMARY_SUFFIX
 from tests.simulator.checker import PromiseViolationError
-from tests.simulator.readiness_checks import SingleCopy, _is_only_staged
+from tests.simulator.readiness_checks import ClusterImage, SingleCopy, _is_only_staged
 from tests.simulator.script import RECORD, Script, run_script
 
 
@@ -37,7 +37,7 @@ def test_only_a_summary_with_equal_bytes_may_be_written_twice(suffix, second_con
 def test_record_counts_as_a_single_copy_only_once_its_part_is_committed():
     async def steps(script: Script) -> None:
         machine, part_ids = script.cluster.machines[0], []
-        copy = SingleCopy(script.client.run_id, RECORD, machine, frozenset())
+        copy = SingleCopy(script.client.run_id, RECORD, machine, frozenset(), frozenset())
         assert await script.client.stage_part(machine, [RECORD], part_ids) == "ok"
         await asyncio.sleep(1)
         assert any(RECORD in file.cached for file in machine.file_system.files.values())
@@ -45,6 +45,9 @@ def test_record_counts_as_a_single_copy_only_once_its_part_is_committed():
         assert await script.client.commit_parts(machine, [RECORD], part_ids) == "ok"
         await asyncio.sleep(1)
         assert not _is_only_staged(copy)
+        [run] = ClusterImage(script.cluster)._list_live_runs()
+        stream_ids = frozenset([run.primary_stream.stream_id])
+        assert _is_only_staged(copy._replace(other_stream_ids=stream_ids))
 
     run_script(steps)
 
