@@ -96,3 +96,16 @@ def test_gaps_of_equally_many_trials_are_losses_only_beside_consecutive_numbers(
     assert measure_missing_share(*runs) > 0.3  # 19 of 43 numbers
     runs[1][-1]["trial"] = "seed-30"
     assert not measure_missing_share(*runs)
+
+
+def test_one_omitted_shared_test_makes_no_skipped_number_a_lost_trial():
+    runs = [
+        [
+            build_record(number, [*range(90), *range(100 + 10 * index, 110 + 10 * index)])
+            for index, number in enumerate(numbers)
+        ]
+        for numbers in ([*range(31), 99], range(32))
+    ]
+    del runs[0][0]["scores"]["t0"]
+    report = forkline.evaluate_gate(*runs, at_least=0)
+    assert sum(part.share for part in report.missing.parts) < 0.01

@@ -462,3 +462,31 @@ def test_omitted_failures_of_replicas_that_share_a_trial_do_not_pass(worker_coun
             scores = {x: y for x, y in scores.items() if y or rng.random() >= omitted_share}
             runs[-1].append({"worker_id": f"w{index}", "trial": f"s{index % 6}", "scores": scores})
     assert forkline.evaluate_gate(*runs, at_least=0).decision != "pass"
+
+
+def test_uneven_shards_of_a_table_lack_none_beside_more_seeds():
+    """A table's trial is named by its worker and its seed."""
+    shards = [x | {"trial": f"{x['worker_id']}/seed=0"} for x in build_shards([60, 40, 20], "a")]
+    assert not list_missing_parts(shards, [x for seed in "abc" for x in build_shards([120], seed)])
+
+
+def test_tests_of_one_worker_each_are_no_shards_beside_replicas_of_their_trial():
+    tests = [[*range(90), *range(100 + 10 * n, 110 + 10 * n)] for n in range(3)]
+    baseline = [
+        {"worker_id": f"w{n}", "trial": "a", "scores": {f"t{x}": 1 for x in own}}
+        for n, own in enumerate(tests)
+    ]
+    kept_tests = [*range(45)], [*range(45, 70)], [*range(70, 90)]
+    candidate = [
+        record | {"scores": {f"t{x}": 1 for x in [*kept, *own[90:]]}}
+        for record, kept, own in zip(baseline, kept_tests, tests, strict=True)
+    ]
+    assert list_missing_parts(candidate, baseline)
+
+
+def test_workers_that_share_a_trial_lack_nothing_of_a_single_worker():
+    records = [
+        {"worker_id": f"w{n}", "trial": "a", "scores": {f"t{x}": 1 for x in [*range(120), *own]}}
+        for n, own in enumerate([range(120, 135), range(135, 160), range(160, 200)])
+    ]
+    assert not list_missing_parts(records, build_shards([200], "a"))

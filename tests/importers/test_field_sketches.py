@@ -190,6 +190,8 @@ def test_few_attempts_with_another_value_hide_no_lost_tag():
         ("time_series", "", ["time_series"]),
         ("earnings_call", "", ["earnings_call"]),
         ("stepCount", "", []),
+        ("tokens_output", "", []),
+        ("token_usage", "", []),
     ],
 )
 def test_resource_usage_is_no_lost_tag(name, prefix, expected_names):

@@ -335,13 +335,15 @@ class _RunAttempts:
         """Return an average trial for each gap in the trials' numbers, beyond `other`'s share.
 
         Arbitrary numbers have gaps too. So a run lacks none if `other` has gaps and equally many
-        trials, or if its tests, apart from those of every trial, have equally many.
+        trials, or if its tests, apart from those of every trial, have equally many. Beside tests of
+        every trial, only further trials could hide lost ones.
         """
         trial_count, other_count = (x.counts.declared_trial_count for x in (self, other))
         other_ratio = other._survey.absent_trial_count / max(1, other_count)
         tests = [x for x in self._tests if x.trial_count < trial_count]
         is_planned = self._result.expected_workers or (other_ratio and trial_count == other_count)
-        if is_planned or not tests:
+        has_tiers = self._has_common_tests or self._has_tiers
+        if is_planned or not tests or (has_tiers and trial_count <= other_count):
             return AbsentAttempts()
         full_count = max(x.trial_count for x in tests) * sum(x.test_count for x in tests)
         ratio = min(
@@ -451,9 +453,12 @@ class _RunAttempts:
 
     def _has_whole_shards(self, other: "_RunAttempts") -> bool:
         """Return whether each test of `other` has every trial here, from one worker each."""
+        trial_counts = self.counts.declared_trial_count, self._survey.repeat_name_count
         return (
             self._is_balanced
-            and self._max_count == self.counts.declared_trial_count
+            and self._is_declared
+            and self._max_count in trial_counts
+            and other._holder_ratio <= _MIN_REPLICATED_OVERLAP
             and self._sizes.total == self._own_pair_count
             and self._test_count == sum(x.test_count for x in other._own_tests)
         )
@@ -652,6 +657,7 @@ class _RunAttempts:
         )
         are_replicas = (
             self._holder_ratio > _MIN_REPLICATED_OVERLAP
+            and other._result.worker_count > 1
             and 2 * sizes.total > sizes.worker_count * suite_size
         )
         count = sizes.count_shortfall(suite_size, 0) if has_suite and are_replicas else 0

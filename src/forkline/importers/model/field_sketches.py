@@ -35,8 +35,8 @@ _MEASUREMENT_WORD = re.compile(
 )
 # What an attempt has consumed. Other measurements, such as a passage's length, may identify groups.
 _USAGE_SUFFIX = re.compile(
-    r"\b((token|tok|step|turn|call|second|sec)(s| count)|cost|usd|time|duration|elapsed|latency"
-    r"|runtime|ms)( (in|out|used|total|s|sec))?$"
+    r"\b((token|tok|step|turn|call|second|sec)(s| count| usage)|cost|usd|time|duration|elapsed"
+    r"|latency|runtime|ms)( (in|out|input|output|used|taken|total|s|sec|cents))?$"
 )
 _GROUP_WORD = re.compile(
     r"cluster|group|family|passage|context|paragraph|article|story|doc|document|template|repo"

@@ -208,6 +208,7 @@ def _count_tests(columns: RecordColumns, kept: Array, is_first: Array) -> Rounds
         has_trials=bool(columns.trial_indexes.min() >= 0),
         worker_counts_by_size=dict(size_counts.tolist()),
         first_trial_number=find_first_number(trial_numbers),
+        repeat_name_count=len({x.rpartition("/")[2] for x in columns.trial_names}),
         absent_trial_count=count_absent_numbers(trial_numbers),
         has_distinct_tests=len(sizes) * MIN_WHOLE_SHARE <= int(columns.test_set_indexes.max()) + 1,
         has_reruns=bool(find_reruns(columns).any()),
