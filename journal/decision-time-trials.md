@@ -126,4 +126,13 @@ A later series of the same command, after the fixes to units, repeats, linked ex
 | fbfc915e | 2.59, 3.45, 2.59 | 1.51, 1.83, 1.36 | 4.3, 6.7, 5.0 | 58, 119, 54 | 73, 142, 84 | 935, 1,017, 948 | 6.9, 7.0, 6.9 |
 
 The seal takes over twice as long at the median, and the reducers 6% to 13% more CPU time. The gate after the seal is about as fast. That points to the method for scores, which now
-measures workers' weights and links their executions, but it was not profiled. The fixes after fbfc915e were not timed.
+measures workers' weights and links their executions, but it was not profiled.
+
+The last series before release 0.6.0, without a warm-up. No read failed, and every decision equalled that of offline pooling:
+
+| Commit | Slowest decision, s | Seal p50, s | Read p99, s | Reads refused | Acknowledgement p99, ms | CPU time a record, µs | Peak of a node, GiB |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 9973fe29 (0.5.0) | 2.49, 1.76, 1.84 | 0.92, 0.55, 0.64 | 2.9, 1.8, 1.7 | 41, 8, 2 | 144, 71, 68 | 956, 882, 910 | 5.9, 6.1, 5.5 |
+| b81702f3 | 2.86, 2.67, 2.69 | 1.36, 1.34, 1.34 | 5.2, 4.4, 4.6 | 133, 75, 49 | 80, 76, 68 | 986, 938, 940 | 6.9, 6.6, 6.5 |
+
+Release 0.6.0 misses the target of 2 s in every trial, where 0.5.0 met it in two of three. The few fixes after b81702f3 were not timed.

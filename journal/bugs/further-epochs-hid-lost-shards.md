@@ -56,6 +56,8 @@ In those, no wrong pass is new against either version. The worse models of all e
 Tests of every trial no longer count toward the cap, and only the gaps beyond the other side's share count. On that tester's 1,121 sound designs, those that both earlier versions passed and this one
 does not fell from 100 to 46. The wrong passes of the tables above are unchanged. Three of its 900 worse models pass again, as in 0.5.0 and before the rule.
 Ignoring all gaps of equally many trials was tried first: it left 64, and let ten worse models pass again.
+Another tester showed that one omitted shared test raised that cap again, to 72% of a run. Beside tests of every trial, gaps now count only on the side with more trials, which leaves 42.
+Two of the 900 worse models pass that 0.5.0 left inconclusive. Each lost the last of its sampling workers, and kept at most as many as the baseline has.
 
 **What is left,** as in 0.5.0: lost last trials under `allow_different_tests`, and, without `expected_tests`, omissions beside a baseline with equally many trials that has lost as large a share.
 Both are in `tests/known_issues/test_untraced_gaps.py`.

@@ -10,5 +10,6 @@
 
 **Cost.** Such workers that draw uneven parts of the suite by design need `--repeats planned`, as those with their own trials do. None of the tester's 2,021 sound designs changed its decision,
 and 20 more of its 1,800 worse models no longer pass.
+A second tester found complete workers with shared tests and a queue inconclusive beside a single worker, so the rule needs several.
 
 **Test.** `test_omitted_failures_of_replicas_that_share_a_trial_do_not_pass`.

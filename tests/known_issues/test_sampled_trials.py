@@ -117,3 +117,11 @@ def test_uneven_shards_with_their_own_trials_pass(has_trigger):
         for n, shard in enumerate(shards)
     ]
     check_better_model_passes(candidate, draw_trials(1, 0.5, 3, TEST_COUNT))
+
+
+@xfail_with_trigger("uneven draws in one trial have the records of replicas that omit failures")
+def test_uneven_draws_that_share_a_trial_pass_beside_replicas(has_trigger):
+    candidate, baseline = draw_trials(0, 0.7, 8, 160), draw_trials(1, 0.5, 8, TEST_COUNT)
+    for index, record in enumerate(candidate if has_trigger else ()):
+        record["scores"] = dict(list(record["scores"].items())[index:])
+    check_better_model_passes(*([x | {"trial": "a"} for x in run] for run in (candidate, baseline)))

@@ -47,6 +47,18 @@ def test_field_beside_very_many_columns_is_not_lost(tmp_path, has_trigger):
         assert_correct(False, report.gate_interval)
 
 
+@xfail_with_trigger("numbers under a name for a time count as an attempt's duration")
+def test_numbered_groups_with_the_name_of_a_duration_are_not_lost(tmp_path, has_trigger):
+    records, columns = [], {"release_time" if has_trigger else "release": range(40)}
+    for shard in "ab":
+        test_ids = [f"{shard}-{index}" for index in range(40)]
+        path = write_table(tmp_path / f"{shard}.csv", [0, 1] * 20, test_ids, **columns)
+        records += forkline.read_records(path)
+    with contextlib.suppress(ConflictError):
+        report = forkline.evaluate_gate(records, at_least=0, branch_depth=0)
+        assert_correct(False, report.gate_interval)
+
+
 @xfail_with_trigger("a column is a tag only if every test has one value in it")
 def test_attempt_with_another_value_leaves_the_clusters_of_a_table(tmp_path, has_trigger):
     test_ids = [f"t{index // 2}" for index in range(480)]
