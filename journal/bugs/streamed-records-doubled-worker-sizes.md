@@ -12,7 +12,7 @@ In the last case, the gate allowed for omissions by workers that share a test of
 If each of the other side's tests has every trial of the run, from one worker each, sizes show no lack.
 That rule first asked only for equally many trials. Another independent tester (a model) showed that a run then passed with only each test's best attempts, in 68 of 900 designs.
 Three remain, as in 0.5.0: their workers share one trial, and have the records of uneven shards. The correction makes 10 of 144 sound designs inconclusive again, in which uneven shards each have their own trial.
-A third tester found that this also undid the fix for tables, whose trials are named by worker and seed. The survey now counts the names without the worker. A baseline whose workers replicate one trial
+A third tester found that this also undid the fix for tables, whose trials are named by worker and seed. The survey now counts the names without the worker. (Its first version read an unset entry of the table of names, which a fourth tester found.) A baseline whose workers replicate one trial
 now shows that the candidate's are no shards, which stops those three passes. Best attempts in one trial still pass beside a baseline with several.
 
 **Cost.** One more round of the survey, only if a worker has sets of different sizes in one trial.

@@ -403,7 +403,8 @@ class SurveySummary(msgspec.Struct, frozen=True, kw_only=True):
     # numbers that name those trials.
     first_trial_number: int | None = None
     absent_trial_count: int = 0  # the numbers that such trials skip, if they are not consecutive
-    repeat_name_count: int = 0  # distinct trials without the worker, as `seed=7` of `w1/seed=7`
+    # For uneven workers: the distinct trials without the worker, as `seed=7` of `w1/seed=7`.
+    repeat_name_count: int = 0
     has_distinct_tests: bool = False  # there are nearly as many distinct sets of tests as workers
     has_reruns: bool = False  # some `retry` proves that an earlier execution started
     may_lack_lower_retries: bool = False  # no record has the retry 0, or some have a start time

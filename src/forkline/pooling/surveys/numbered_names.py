@@ -27,6 +27,12 @@ def list_own_trial_names(columns: RecordColumns) -> list[str]:
     return list(columns.trial_names[np.unique(trials)])
 
 
+def count_repeat_names(columns: RecordColumns) -> int:
+    """Return the number of distinct trials without their worker, as `seed=7` of `w1/seed=7`."""
+    indexes = np.unique(columns.trial_indexes)
+    return len({name.rpartition("/")[2] for name in columns.trial_names[indexes[indexes >= 0]]})
+
+
 def _measure_prefix(names: Sequence[str]) -> int:
     """Return the length of the common prefix of `names`, without its last digits."""
     first, last = min(names), max(names)

@@ -32,6 +32,7 @@ from forkline.pooling.surveys.arrival_order import add_arrival_order
 from forkline.pooling.surveys.import_survey import summarize_imports
 from forkline.pooling.surveys.numbered_names import (
     count_absent_numbers,
+    count_repeat_names,
     find_first_number,
     list_own_trial_names,
     parse_numbers,
@@ -208,7 +209,7 @@ def _count_tests(columns: RecordColumns, kept: Array, is_first: Array) -> Rounds
         has_trials=bool(columns.trial_indexes.min() >= 0),
         worker_counts_by_size=dict(size_counts.tolist()),
         first_trial_number=find_first_number(trial_numbers),
-        repeat_name_count=len({x.rpartition("/")[2] for x in columns.trial_names}),
+        repeat_name_count=count_repeat_names(columns) if len(size_counts) > 1 else 0,
         absent_trial_count=count_absent_numbers(trial_numbers),
         has_distinct_tests=len(sizes) * MIN_WHOLE_SHARE <= int(columns.test_set_indexes.max()) + 1,
         has_reruns=bool(find_reruns(columns).any()),
