@@ -1,9 +1,13 @@
 """Consecutive numbers in names show that no trial or worker is lost."""
 
+from types import SimpleNamespace
+
+import numpy as np
 import pytest
 
 from forkline.pooling.surveys.numbered_names import (
     count_absent_numbers,
+    count_repeat_names,
     find_first_number,
     parse_numbers,
 )
@@ -41,3 +45,10 @@ def test_first_number_is_that_of_names_without_a_gap(names, expected):
 )
 def test_absent_numbers_are_the_gaps_of_a_dense_sequence(numbers, expected):
     assert count_absent_numbers(numbers) == expected
+
+
+def test_repeat_names_are_only_those_of_records():
+    """The last entry of the table of names is unset if every record has a trial."""
+    names = np.array(["w0/seed=0", "w1/seed=0", "w1/seed=1", "unset"], object)
+    columns = SimpleNamespace(trial_names=names, trial_indexes=np.array([0, 1, 2, 2, -1]))
+    assert count_repeat_names(columns) == 2
