@@ -142,6 +142,7 @@ outdated. The [manual](../docs/README.md) describes the present.
 - [Design review and the cost of the tests](design-review.md)
 - [The layout of the source and the tests](code-layout.md)
 - [The simulator's sweep before release 0.5.0](release-seeds.md)
+- [The checks before release 0.6.0](release-checks.md)
 - [Tests that had been weakened or deleted](restored-tests.md)
 - [Release audit](release-audit.md)
 - [Baseline](baseline.md)
