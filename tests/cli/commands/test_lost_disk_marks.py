@@ -50,15 +50,13 @@ def test_gates_refuse_a_sealed_run_after_the_loss_of_its_late_records_is_accepte
         with pytest.raises(forkline.RunSealedError):
             client.submit_many("a", WORSE_RECORDS)
         wait_until(lambda: count_archives(cluster) == [2] * 3)
-
-        def lose_late_records():
-            """Until the store says that they are archived, the nodes rebuild the files."""
-            for node in cluster.nodes:
-                for path in {*list_archives(node)} - sealed_paths:
-                    path.unlink()
-            return client.accept_losses(all_runs=True) == ["a"]
-
-        wait_until(lose_late_records)
+        # A node rebuilds a deleted archive while its log has the batches, and then keeps those.
+        log_directories = [node.data_directory / "log" for node in cluster.nodes]
+        wait_until(lambda: not any(list(x.glob("*.segment")) for x in log_directories))
+        for node in cluster.nodes:
+            for path in {*list_archives(node)} - sealed_paths:
+                path.unlink()
+        wait_until(lambda: client.accept_losses(all_runs=True) == ["a"])
         assert not write_backup(client, tmp_path / "backup").failures
     [archive_path] = (tmp_path / "backup").rglob("*.archive")
     for source in "a", archive_path:
