@@ -28,11 +28,14 @@ async def initialize_cluster(context: NodeContext) -> None:
 
 
 async def promote_cluster(context: NodeContext) -> None:
-    """Declare that this cluster has replaced the one from whose backup or disks it was made."""
-    await _set_restored_copy(context, False)
+    """Declare that this cluster has replaced the one from whose backup or disks it was made.
+
+    The claim on the objects can fail, so it precedes the removal of a restored copy's mark.
+    """
     if (settings := context.settings).object_store_url:
         endpoint, timeout_seconds = Endpoint(settings.name), settings.request_timeout_seconds
         await context.transport.call(endpoint, ClaimObjects(), object, timeout_seconds)
+    await _set_restored_copy(context, False)
 
 
 async def mark_restored_copy(context: NodeContext, run_ids: Collection[str]) -> None:

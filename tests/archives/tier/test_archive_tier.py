@@ -17,11 +17,13 @@ from forkline.archives.tier.backup_segments import (
     parse_segment_name,
 )
 from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
-from forkline.errors import ObjectStoreError
+from forkline.errors import ForklineError, ObjectStoreError
 from forkline.metadata import change_log
+from forkline.metadata.cluster_flags import RESTORED_COPY_KEY
 from forkline.metadata.model import decode_value, encode_value
 from forkline.schema import RunConfig
 from forkline.service.background import maintenance
+from forkline.service.cluster_identity import mark_restored_copy
 from forkline.service.cluster_service import ClusterService
 from tests.simulator import progress, simulation
 from tests.simulator.client import RunClient, read_export
@@ -563,6 +565,30 @@ def test_promotion_is_refused_while_a_node_has_the_originals_endpoint(stale_coun
         assert len(original.list_archive_keys()) == 1
         await stop_and_start_nodes(script, lambda: use_bucket(cluster.bucket))
         assert await progress.run_operation(cluster, ClusterService.promote) == "ok"
+
+    run_script(steps, archive_cache_bytes=0)
+
+
+@pytest.mark.parametrize("expected_outcome", ["conflict", "unavailable"])
+def test_failed_promotion_keeps_the_mark_of_a_restored_copy(expected_outcome):
+    async def steps(script):
+        cluster, (machine, peer, _) = script.cluster, script.cluster.machines
+        await seal_and_upload(script)
+        await call_ingress(machine, lambda i: mark_restored_copy(i.runs._context, ["restored"]))
+        if expected_outcome == "conflict":
+            await stop_and_start_nodes(
+                script, lambda: setattr(peer, "bucket", copy_bucket(cluster))
+            )
+        else:
+            cluster.bucket.refused_operations = {"write"}
+        with pytest.raises(ForklineError) as failure:
+            await call_ingress(machine, lambda ingress: ingress.cluster.promote())
+        assert failure.value.code == expected_outcome
+        assert RESTORED_COPY_KEY in cluster.metadata.entries
+        cluster.bucket.refused_operations = set()
+        await stop_and_start_nodes(script, lambda: setattr(peer, "bucket", cluster.bucket))
+        assert await progress.run_operation(cluster, ClusterService.promote) == "ok"
+        assert RESTORED_COPY_KEY not in cluster.metadata.entries
 
     run_script(steps, archive_cache_bytes=0)
 
