@@ -4,12 +4,7 @@ An earlier segment can be from a history that the metadata store has lost, by a 
 by a return to older disks. It is then the only record of that history's runs.
 """
 
-from forkline.archives.tier.backup_segments import (
-    SegmentName,
-    list_segments,
-    read_saved_runs,
-    write_segment,
-)
+from forkline.archives.tier.backup_segments import list_segments, read_saved_runs, write_segment
 from forkline.archives.tier.object_store import ObjectStore
 from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
 from forkline.archives.tier.saved_pins import SavedPins
@@ -40,20 +35,20 @@ class SegmentPruner:
         self._monitor = monitor
         self._pins = pins
         self._pass_number = 0  # `_pending` has the segments of the passes before this one
-        self._pending: list[tuple[SegmentName, str]] = []
+        self._pending: list[str] = []
 
     async def prune_next_segment(self, pass_number: int, cursor: ChangeCursor) -> bool:
         """Handle one segment from before the finished pass. Returns whether others remain."""
         if pass_number != self._pass_number:
             segments = await list_segments(self._store, self._directory)
-            self._pending = [item for item in segments if item[0].pass_number < pass_number]
+            self._pending = [key for name, key in segments if name.pass_number < pass_number]
             self._pass_number = pass_number
         if self._pending:
-            await self._prune_segment(*self._pending[-1], cursor)
+            await self._prune_segment(self._pending[-1], cursor)
             self._pending.pop()
         return bool(self._pending)
 
-    async def _prune_segment(self, name: SegmentName, key: str, cursor: ChangeCursor) -> None:
+    async def _prune_segment(self, key: str, cursor: ChangeCursor) -> None:
         context, saved_runs = self._context, await read_saved_runs(self._store, key)
         if saved_runs is None:
             return
@@ -71,7 +66,8 @@ class SegmentPruner:
             return
         await self._monitor.require_ownership()
         if kept_runs:  # a deleted run's labels and score must not stay with them
-            new_key = f"{self._directory}/{name.format_name(context.rng.randbytes(8))}"
+            # The nonce's first byte orders a pass after the changes of its rank, so it is kept.
+            new_key = key[: key.rindex("-") + len("-00")] + context.rng.randbytes(8)[1:].hex()
             await write_segment(self._store, new_key, kept_runs)
         await self._store.delete_object(key)
 
