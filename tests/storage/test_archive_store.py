@@ -39,3 +39,24 @@ def test_only_an_archive_with_the_expected_digest_stays_unmarked(version, tmp_pa
 
     with mock.patch.object(disk, "read_ranges", read_or_fail):
         assert asyncio.run(list_intact_after_restart()) == ["same"]
+
+
+def test_archive_that_is_deleted_during_its_installation_is_marked_as_damaged(tmp_path):
+    (tmp_path / "archives").mkdir()
+    stream_ids, disk = ["deleted", "intact"], LocalDisk(str(tmp_path))
+    deleted_path, rename = ArchiveStore.get_path("deleted"), disk.rename
+    for stream_id in stream_ids:
+        (tmp_path / stream_id).write_text(stream_id)
+
+    def rename_and_delete(source, target):
+        rename(source, target)
+        (tmp_path / deleted_path).unlink(missing_ok=True)
+
+    async def install_archives():
+        archives = ArchiveStore(disk)
+        await asyncio.gather(*(archives.install(key, key) for key in stream_ids))
+        assert await archives.check_all_files() == [deleted_path]
+        assert list(filter(archives.has_intact_archive, stream_ids)) == ["intact"]
+
+    with mock.patch.object(disk, "rename", rename_and_delete):
+        asyncio.run(install_archives())

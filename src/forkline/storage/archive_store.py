@@ -228,10 +228,12 @@ class ArchiveStore:
         """Return the size of each target, after one fsync of the directory."""
 
         def rename_files() -> list[int]:
+            # A target can be deleted at any time, which `check_next_files` detects.
+            sizes = [self.disk.get_size(source) for source, _ in moves]
             for source, target in moves:
                 self.disk.rename(source, target)
             self.disk.sync(ARCHIVE_DIRECTORY)
-            return [self.disk.get_size(target) for _, target in moves]
+            return sizes
 
         return await self.disk.run(rename_files)
 
