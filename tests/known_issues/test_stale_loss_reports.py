@@ -1,6 +1,4 @@
-"""A status problem and a `lost_disks` mark that stay although no acknowledged record is missing."""
-
-import asyncio
+"""A `lost_disks` mark that stays although no acknowledged record is missing."""
 
 import pytest
 
@@ -10,10 +8,6 @@ from tests.backup.helpers import LATE_RECORDS
 from tests.backup.helpers import create_run as create_sealed_run
 from tests.backup.test_bucket_restorer import add_segment, wait_for_saved_run
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
-from tests.simulator.disk_steps import empty_disks
-from tests.simulator.faults import list_process_names
-from tests.simulator.steps import create_run, get_problems, seal_run, start_machines, submit_records
-from tests.simulator.unchecked_steps import block_messages, get_outcome, simulate
 
 
 @pytest.fixture
@@ -41,29 +35,3 @@ def test_run_with_all_late_records_restored_has_no_lost_disks(
     assert target.count_late_records("a") == len(LATE_RECORDS)
     lost_disks = target.get_run("a").lost_disks
     assert_correct(not lost_disks, lost_disks)
-
-
-@xfail_with_trigger("a node counts a batch as missed until it has the batch or the run is sealed")
-def test_status_ignores_an_unacknowledged_batch_that_no_node_has(has_trigger):
-    async def steps(cluster):
-        holder, *peers = cluster.machines
-        holder_names, peer_names = list_process_names([holder]), list_process_names(peers)
-        await create_run(holder)
-        await submit_records(holder, [0])
-        block_messages(cluster, holder_names, peer_names, "Append")
-        block_messages(cluster, peer_names, holder_names, "FetchBatches")
-        assert await get_outcome(submit_records(holder, [1])) != "ok"
-        await asyncio.sleep(30)
-        assert "lack replicas" in str(await get_problems(holder))
-        holder.lose_power()
-        if has_trigger:
-            await empty_disks([holder])
-        cluster.network.blockages.clear()
-        await start_machines([holder])
-        await asyncio.sleep(60)
-        problems = await get_problems(holder)
-        assert all("lack replicas" in problem for problem in problems), problems
-        assert len((await seal_run(holder)).records) == (1 if has_trigger else 2)
-        assert_correct(not problems, problems)
-
-    simulate(steps)

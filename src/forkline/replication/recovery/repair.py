@@ -202,6 +202,9 @@ class Repairer:
             is_first = self._missed_batches.get(stream_id, {}) is None
             if items and (is_first or overdue) and stream_id in self._streams:
                 self._missed_batches[stream_id] = missing if is_first else overdue
+            if not missing and items.keys() >= self._list_peers(stream):
+                # No replica has them. If a majority had, those replicas report their damage.
+                self._missed_batches.pop(stream_id, None)
             is_caught_up = self._replica.streams.is_caught_up(stream)
             if not is_caught_up and any(item.is_fenced for item in items.values()):
                 # This disk and a restored store may both have lost the fence.
