@@ -12,6 +12,7 @@ from forkline.metadata.history import includes_run
 from forkline.metadata.model import (
     ABRIDGED_RESULT_FIELDS,
     Node,
+    RequestLog,
     Run,
     ShutdownMarker,
     StoredObject,
@@ -153,6 +154,27 @@ def test_returning_seal_contradicts_a_stream_that_went_on_without_it(lost_names,
     stored = run.replace_stream("run#0", accepted_losses=dict.fromkeys(lost_names, 0))
     assert merge_returning_copy(seal_run(run), stored, was_replaced=False).state == "sealed"
     assert bool(merge_returning_copy(seal_run(run), stored, was_replaced=True)) == is_merged
+
+
+@pytest.mark.parametrize(
+    ("stored_keys", "stored_version", "expected_keys"),
+    [
+        pytest.param((b"a",), 1, (b"a", b"b"), id="continued"),
+        pytest.param((b"a", b"refusal"), 1, (b"a", b"refusal"), id="forked"),
+        pytest.param((b"a", b"c"), 2**32 + 1, (b"a", b"c"), id="edited after the recovery"),
+    ],
+)
+def test_returning_label_log_replaces_only_one_that_it_continues(
+    stored_keys, stored_version, expected_keys
+):
+    def build_run(keys, version):
+        logs = {"labels": RequestLog(len(keys), keys)}
+        return replace(ONE_STREAM_RUN, request_logs=logs, label_version=version)
+
+    stored = build_run(stored_keys, stored_version)
+    merged = merge_returning_copy(build_run((b"a", b"b"), 2), stored, was_replaced=False)
+    assert merged.request_logs["labels"].keys == expected_keys
+    assert includes_run(replace(merged, version=stored.version + 1), stored)
 
 
 def test_deletion_does_not_enlarge_an_archived_run():

@@ -244,6 +244,28 @@ def test_edits_after_a_forced_recovery_outrank_those_of_a_returning_disk(
     run_steps(steps)
 
 
+def test_label_edit_of_a_returning_disk_keeps_its_entry_in_the_request_log():
+    """A backup accepts a changed label only if the log continues that of its last manifest."""
+
+    async def steps(cluster):
+        first, second, third = cluster.machines
+        await archive_run(cluster)
+        third.kill_node()
+        await apply_edits(first, [False])
+        edited = get_stored_run(cluster)
+        await recover_from_third_node(cluster)
+        volumes = [delete_files(machine, "") for machine in (first, second)]
+        await start_machines(cluster.machines)
+        for machine, volume in zip((first, second), volumes, strict=True):
+            await return_volume(machine, volume)
+        await apply_edits(third, [True])
+        keys = get_stored_run(cluster).request_logs["labels"].keys
+        assert keys[:-1] == edited.request_logs["labels"].keys
+        assert not await get_problems(third)
+
+    run_steps(steps)
+
+
 async def replace_given_up_disks(cluster):
     """Returns the original volume of the first machine."""
     await recover_from_third_node(cluster)

@@ -14,6 +14,7 @@ from forkline.metadata.history import (
     EDITS_PER_GENERATION,
     advance_edit_version,
     has_facts,
+    includes_label_edits,
     list_facts_with_result,
 )
 from forkline.metadata.model import EPOCHS_PER_FORCED_RECOVERY, Generation, Run, Stream
@@ -89,12 +90,16 @@ def merge_returning_copy(own: Run, stored: Run, *, was_replaced: bool) -> Run | 
     if all(stream.is_evacuated for stream in streams if stream.kind == "records"):
         return None
     labelled = max(stored, own, key=lambda run: run.label_version)
+    logs = stored.request_logs
+    # The disks with `stored` would take a log that forks from theirs for a restore of the store.
+    if labelled is own and "labels" in own.request_logs and includes_label_edits(own, stored):
+        logs = logs | {"labels": own.request_logs["labels"]}
     base = max(stored, own, key=lambda run: (run.is_deleted, run.primary_stream.is_final))
     merged = replace(
         base,
         streams=tuple(streams),
         version=stored.version,
-        request_logs=stored.request_logs,
+        request_logs=logs,
         earlier_revisions=stored.earlier_revisions,
         # A client may rely on a pin that it has only read, so a lost unpin stays lost.
         pin_version=max(stored.pin_version, own.pin_version if own.is_pinned else 0),
