@@ -14,7 +14,6 @@ from forkline.pooling.means.weighting import standardize_values
 from forkline.pooling.numerics.arithmetic import (
     compute_chi_squared_ratio,
     compute_mean,
-    round_levels,
     sum_ordered,
 )
 
@@ -168,8 +167,7 @@ def compute_tail_weight(count: float) -> float:
 
 def _count_distinct_units(fit: Fit) -> float:
     """Return Kish's effective number of units, or the number of their distinct estimates."""
-    distances = fit.units.estimates - fit.units.estimates.min()
-    count = len(np.unique(round_levels(distances))) if distances.any() else 1
+    count = fit.units.distinct_estimate_count
     # Discrete scores repeat their estimates without being clones.
     limit = count if count < _MIN_SKEWNESS_UNIT_COUNT else math.inf
     return min(limit, 1e-6 + 1 / sum_ordered(np.square(fit.moments.weights)))

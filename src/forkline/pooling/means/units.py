@@ -10,10 +10,12 @@ from forkline.pooling.means.record_subsets import renumber_indexes
 from forkline.pooling.numerics.arithmetic import (
     are_discrete,
     has_ties,
+    round_levels,
     select_one_row,
     sum_by_group,
 )
 from forkline.pooling.numerics.arrays import Floats, Integers
+from forkline.pooling.numerics.table_cache import cache_attribute
 from forkline.pooling.queries.evidence_queries import RecordColumns, Rounds, gather_rounds
 from forkline.pooling.structure.branches import find_branch_nodes
 from forkline.pooling.structure.tie_breaks import TieBreaker
@@ -38,6 +40,11 @@ class Units:
     record_units: Integers
     record_shares: Floats  # each record's fraction of its unit's weight
     test_sets: Integers  # for each record of the run; equal if they may have the same tests
+
+    @cache_attribute
+    def distinct_estimate_count(self) -> int:
+        """Estimates that differ only by rounding errors count once."""
+        return len(np.unique(round_levels(self.estimates - self.estimates.min())))
 
 
 def list_worker_identities(columns: RecordColumns) -> list[Integers]:

@@ -14,7 +14,7 @@ from scipy import sparse
 from forkline.compiled.intrinsics import compile_kernel
 from forkline.pooling.numerics.arithmetic import hash_keys
 from forkline.pooling.numerics.arrays import Integers
-from forkline.pooling.numerics.key_groups import find_first_rows
+from forkline.pooling.numerics.key_groups import find_first_rows, list_distinct_rows, sort_rows
 from forkline.pooling.queries.evidence_queries import Rounds
 from forkline.pooling.queries.holder_queries import (
     SET_HASH_BITS,
@@ -97,50 +97,56 @@ def _list_subsets(holdings: sparse.csr_array) -> Integers:
     The sets ascend by size.
     """
     holdings.sort_indices()
-    holders, rows = holdings.tocsc(), np.flatnonzero(np.diff(holdings.indptr))
-    starts, sets, set_starts, members = (
-        x.astype(np.int64)
-        for x in (holdings.indptr, holdings.indices, holders.indptr, holders.indices)
-    )
-    masks, supersets = (
-        np.zeros(len(starts) - 1, np.int64),
-        np.full((len(rows), _MAX_SUPERSET_COUNT), -1),
-    )
-    _find_supersets(starts, sets, set_starts, members, rows, masks, supersets)
-    positions, columns = np.nonzero(supersets >= 0)
-    return np.array([rows[positions], supersets[positions, columns]])
+    starts, sets = (x.astype(np.int64) for x in (holdings.indptr, holdings.indices))
+    rows = np.flatnonzero(np.diff(starts))
+    smallest_sets = sets[starts[rows]]
+    counts = np.bincount(smallest_sets, minlength=holdings.shape[1])
+    ranges = np.array([counts.cumsum() - counts, counts.cumsum()])
+    masks, superset_counts = np.zeros((2, holdings.shape[0]), np.int64)
+    masks[rows] = np.bitwise_or.reduceat(1 << (sets % 63), starts[rows])
+    supersets = np.full((holdings.shape[0], _MAX_SUPERSET_COUNT + 1), -1)
+    candidates, holders = sort_rows(rows, smallest_sets), np.full(holdings.shape[1], -1)
+    _find_supersets(starts, sets, masks, candidates, ranges, holders, superset_counts, supersets)
+    supersets[superset_counts > _MAX_SUPERSET_COUNT] = -1
+    return np.array([np.nonzero(supersets >= 0)[0], supersets[supersets >= 0]])
 
 
 @compile_kernel
 def _find_supersets(
-    starts: Any, sets: Any, set_starts: Any, members: Any, rows: Any, masks: Any, supersets: Any
+    starts: Any,
+    sets: Any,
+    masks: Any,
+    candidates: Any,
+    ranges: Any,
+    holders: Any,
+    counts: Any,
+    supersets: Any,
 ) -> None:
-    """Fill `supersets` for each of `rows`, unless it has too many.
+    """Fill the `supersets` of each row in ascending order, and their `counts`.
 
-    `masks` starts as zeros. A row's mask has a bit for each of its sets, and excludes most others.
+    `ranges` has the start and end in `candidates` of the rows with each smallest set. A row leaves
+    its range once its `supersets` are full. A row's mask has a bit for each of its sets, and
+    excludes most small rows. `holders` has the last row that holds each set, so the time to exclude
+    a large row does not depend on its size.
     """
-    for row in range(len(masks)):
-        for entry in range(starts[row], starts[row + 1]):
-            masks[row] |= 1 << (sets[entry] % 63)
-    for index, row in enumerate(rows):
-        count, smallest = 0, sets[starts[row]]
-        for other in members[set_starts[smallest] : set_starts[smallest + 1]]:
-            if other == row or masks[row] & ~masks[other]:
-                continue
-            entry, other_entry = starts[row], starts[other]
-            while entry < starts[row + 1] and other_entry < starts[other + 1]:
-                if sets[other_entry] > sets[entry]:
-                    break
-                entry += sets[other_entry] == sets[entry]
-                other_entry += 1
-            if entry < starts[row + 1]:
-                continue
-            if count == supersets.shape[1]:
-                for column in range(count):
-                    supersets[index, column] = -1
-                break
-            supersets[index, count] = other
-            count += 1
+    for other in range(len(counts)):
+        for entry in range(starts[other], starts[other + 1]):
+            holders[sets[entry]] = other
+        for smallest in sets[starts[other] : starts[other + 1]]:
+            for index in range(ranges[1, smallest] - 1, ranges[0, smallest] - 1, -1):
+                row = candidates[index]
+                if row == other or masks[row] & ~masks[other]:
+                    continue
+                entry = starts[row] + 1
+                while entry < starts[row + 1] and holders[sets[entry]] == other:
+                    entry += 1
+                if entry < starts[row + 1]:
+                    continue
+                supersets[row, counts[row]] = other
+                counts[row] += 1
+                if counts[row] == supersets.shape[1]:
+                    ranges[1, smallest] -= 1
+                    candidates[index] = candidates[ranges[1, smallest]]
 
 
 def _find_stars(edges: Integers, test_counts: Integers, labels: Integers) -> Integers:
@@ -149,7 +155,8 @@ def _find_stars(edges: Integers, test_counts: Integers, labels: Integers) -> Int
     Links by chance form chains instead. A component contains all rows of each of its `labels`.
     """
     edges, count = edges[:, edges[0] != edges[1]], len(labels)
-    edges = np.array(np.divmod(np.unique(edges * count + edges[::-1]), count))
+    edges = np.hstack([edges, edges[::-1]])
+    edges = edges[:, list_distinct_rows(edges[0] * count + edges[1])]
     order = np.lexsort((np.bincount(edges[0], minlength=count), test_counts))
     ranks = np.argsort(order)
     center_ranks = ranks.copy()
