@@ -12,6 +12,7 @@ import uuid
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
+from http import HTTPStatus
 from pathlib import Path
 from typing import Any
 
@@ -144,15 +145,25 @@ class LoadDriver:
             step(rng)
 
     def _send_until_answered(
-        self, rng: random.Random, kind: Kind, run: Run, request: str = ""
-    ) -> None:
+        self,
+        rng: random.Random,
+        kind: Kind,
+        run: Run,
+        request: str = "",
+        *,
+        retries_timeouts: bool = True,
+    ) -> int:
+        """Return the status of the reply, or `NO_REPLY` if the attempts have ended without one."""
         while not self._stopped.is_set():
             operation = self.recorder.send_request(
                 kind, run.run_id, rng.choice(self.urls), request, FAILOVER_SECONDS
             )
             if operation.status not in RETRYABLE_STATUSES:
-                return
+                return operation.status
+            if not retries_timeouts and operation.response.startswith("TimeoutError"):
+                break
             self._stopped.wait(0.05)
+        return NO_REPLY
 
     def _orchestrate_run(self, index: int, rng: random.Random) -> None:
         """Take one run through its life. Submitters keep using it until the next one exists."""
@@ -170,9 +181,10 @@ class LoadDriver:
             self._executor.submit(self._send_until_answered, rng, kind, run, request)
             for kind, request in racers
         ]
-        for race in races:
-            race.result()
-        self._send_until_answered(rng, "labelled_read", run)
+        # A run without records refuses every seal. It then grows until the next run exists, so
+        # each retry of a read that has timed out would take longer, and none would end.
+        is_open = {race.result() for race in races} == {HTTPStatus.CONFLICT}
+        self._send_until_answered(rng, "labelled_read", run, retries_timeouts=not is_open)
         self._stopped.wait(rng.uniform(0, 0.5))
         self._send_until_answered(rng, "late_export", run)
         if rng.random() < 0.1:
