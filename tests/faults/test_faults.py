@@ -65,14 +65,8 @@ SCHEDULES["secured"] = (
 )
 
 
-@pytest.mark.parametrize(
-    "schedule_name",
-    # The two longest must not run one after the other.
-    [
-        pytest.param(name, marks=[pytest.mark.starts_first] * (name == "secured"))
-        for name in SCHEDULES
-    ],
-)
+@pytest.mark.starts_first
+@pytest.mark.parametrize("schedule_name", SCHEDULES)
 def test_guarantees_hold_under_faults(tmp_path, schedule_name):
     node_count, episodes = SCHEDULES[schedule_name]
 
