@@ -231,6 +231,20 @@ def test_runs_of_two_task_versions_are_not_compared(run_on_cluster, run_id, writ
         run_on_cluster("compare", side, run_id + "1", "--allow-mixed-scoring")
 
 
+@pytest.mark.parametrize("options", [["--create", "--seal"], []], ids=["same", "plain"])
+def test_repeated_submission_of_a_field_with_distinct_values_adds_no_record(
+    run_on_cluster, run_id, write_log, options
+):
+    samples = [make_sample([n % 2], f"question {n}", question_id=f"q{n}") for n in range(20)]
+    submit = "runs", "submit", run_id, write_log(samples).location
+    result = run_on_cluster(*submit, "--create", "--seal", "--json").parse_json()
+    run_on_cluster(*submit, *options)
+    run_on_cluster("check", run_id, "--at-least=0")
+    expected = run_on_cluster("pool", submit[-1], "--json").parse_json()
+    for name in "estimate", "interval", "slices":
+        assert result[name] == expected[name]
+
+
 def test_created_run_has_the_labels(run_on_cluster, run_id):
     command = "runs", "submit", run_id, write_table("a.csv", score=1)
     assert "--create" in run_on_cluster(*command, "--label=step=7", exit_code=2).stderr

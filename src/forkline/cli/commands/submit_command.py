@@ -104,7 +104,7 @@ def submit_files(
             allow_unscored=is_existing_run,
             worker_id=worker_id,
             expects_later_logs=not seal,
-            is_part_of_run=is_existing_run or not seal,
+            is_part_of_run=True,  # also for a new run, so that a repetition has the same record IDs
             omits_other_tasks=True,
         )
         options = apply_run_labels(options, run.labels if run else {})

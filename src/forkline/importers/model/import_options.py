@@ -61,7 +61,7 @@ class ImportOptions:
     allow_incomplete: bool = False
     # The records go to a run that stays open, and must get the other logs of their eval set.
     expects_later_logs: bool = False
-    is_part_of_run: bool = False  # the records go to a run that has, or may get, further ones
+    is_part_of_run: bool = False  # the records go to a run, which may have or get further ones
     omits_other_tasks: bool = False  # `where["task"]` selects logs, and not only a slice
     allow_mixed_models: bool = False
     allow_mixed_scoring: bool = False
