@@ -7,7 +7,7 @@ import pandas as pd
 import pytest
 from inspect_ai import Epochs
 from inspect_ai.model import GenerateConfig, get_model
-from inspect_ai.scorer import match, mean, scorer, stderr
+from inspect_ai.scorer import includes, match, mean, pattern, scorer, stderr
 
 from forkline import Client
 from forkline.importers import FileSet
@@ -113,6 +113,49 @@ def test_scores_with_different_definitions_are_refused(
     for baseline in (first, run_id, "export.jsonl"):
         run("compare", first, baseline, "--metric", metric)
         assert message in run("compare", second, baseline, "--metric", metric, exit_code=4).stderr
+
+
+@pytest.mark.parametrize("has_second_scorer", [False, True])
+def test_metric_score_waives_only_the_names_of_scorers(
+    run_on_cluster, run_id, write_log, has_second_scorer
+):
+    def write(selected, name="match", ignore_case=True):
+        scorers = [selected, *[includes(ignore_case=ignore_case)] * has_second_scorer]
+        return write_log(make_samples([0], [1]), scorer=scorers, headline_metric=name).location
+
+    run, options = run_on_cluster, ["--metric=score"]
+    strict, lenient = write(match(location="end")), write(match(location="any"))
+    run("runs", "submit", run_id, strict, "--create", "--seal", *options)
+    exports = "export.jsonl", "export.csv"
+    for name in exports:
+        run("runs", "export", run_id, "-o", name)
+    accepted = write(match(location="end"), ignore_case=False), write(pattern("(.)"), "pattern")
+    for baseline in strict, run_id, *exports:
+        outcome = run("compare", lenient, baseline, *options, exit_code=4)
+        assert "scorer's options for 'match'" in outcome.stderr
+        run("compare", lenient, baseline, *options, "--allow-mixed-scoring")
+        for log in accepted:
+            run("compare", log, baseline, *options)
+
+
+def test_only_scorer_of_a_run_of_release_0_5_0_is_checked_under_metric_score(
+    run_on_cluster, run_id, write_log, submit_unchecked
+):
+    def convert_record(record):
+        fields = record.to_dict()
+        earlier_fields = {"settings_version": 2, "source_metrics": {"match": None, "score": None}}
+        fields["metadata"]["imported_from"]["definition"] |= earlier_fields
+        return fields
+
+    strict, lenient = (
+        write_log(make_samples([0], [1]), scorer=match(location=name)).location
+        for name in ("end", "any")
+    )
+    run_on_cluster("runs", "create", run_id)
+    submit_unchecked(strict, convert_records=lambda items: map(convert_record, items))
+    run_on_cluster("runs", "seal", run_id)
+    run_on_cluster("compare", strict, run_id)
+    assert "scorer's options" in run_on_cluster("compare", lenient, run_id, exit_code=4).stderr
 
 
 def test_reducer_of_a_run_that_an_earlier_release_imported_is_checked(

@@ -138,10 +138,13 @@ def _check_scoring(first: DefinedScores, second: DefinedScores, options: ImportO
         names += filter(_JUDGE_SETTING.fullmatch, _list_differences(a.settings, b.settings))
     names = _select_recorded_names(names, a, b)
     hashes = {
-        part.definition.scorer_options.get(part.source_metric or "") for part in (first, second)
+        part.definition.scorer_options.get(part.scorer_metric or "") for part in (first, second)
     }
-    if len(hashes - {None}) > 1 and not options.declares_one_metric:
-        names.append(f"the scorer's options for {first.source_metric!r}")
+    # Scorers that were declared to be one metric despite their names have different options.
+    is_declared = options.declares_one_metric or None in (first.source_metric, second.source_metric)
+    is_comparable = first.scorer_metric == second.scorer_metric or not is_declared
+    if len(hashes - {None}) > 1 and is_comparable:
+        names.append(f"the scorer's options for {first.scorer_metric!r}")
     if _have_different_graders(first, second):
         names.append("the grader (without --model-role grader=NAME, each model grades itself)")
     if names:

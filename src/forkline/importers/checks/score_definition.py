@@ -66,6 +66,15 @@ class DefinedScores:
         """The name of `metric` in the file, or None if it matches any."""
         return self.definition.source_metrics.get(self.metric, self.metric)
 
+    @property
+    def scorer_metric(self) -> str | None:
+        """The key of `metric` in `scorer_options`, even if `source_metric` matches any name."""
+        if name := self.source_metric or self.definition.waived_metric:
+            return name
+        # Release 0.5.0 stored no `waived_metric`.
+        names = self.definition.scorer_options if self.definition.settings_version < 3 else {}
+        return min(names) if len(names) == 1 else None
+
 
 def _hash_values(values: Mapping[str, object]) -> dict[str, str]:
     """Return a hash of each value that is not None. Those past the limit share one."""
@@ -125,12 +134,17 @@ def _remove_waived_fields(definition: ScoreDefinition, options: ImportOptions) -
 
 
 def _restore_description(
-    exported: ImportDescription, aliases: Mapping[str, str | None], options: ImportOptions
+    exported: ImportDescription,
+    aliases: Mapping[str, str | None],
+    waived_metric: str | None,
+    options: ImportOptions,
 ) -> ImportDescription:
     """Return the description in a table export, with the `aliases` and `options` of its import."""
-    names = exported.definition.source_metrics
+    definition, names = exported.definition, exported.definition.source_metrics
+    if waived_metric and (name := names.get(waived_metric, waived_metric)):
+        definition = msgspec.structs.replace(definition, waived_metric=name)
     names = names | {alias: name and names.get(name, name) for alias, name in aliases.items()}
-    definition = msgspec.structs.replace(exported.definition, source_metrics=names)
+    definition = msgspec.structs.replace(definition, source_metrics=names)
     definition = _remove_waived_fields(definition, options)
     waived_kinds = _list_waived_kinds(options)
     digests = {
@@ -146,8 +160,11 @@ def _describe_scores(log: ImportedLog, options: ImportOptions) -> ImportDescript
     source_metrics: dict[str, str | None] = dict(log.source_metrics)
     if options.declares_one_metric or not log.has_score:
         source_metrics |= dict.fromkeys((log.metric, DEFAULT_METRIC))
+    waived_metric = log.source_metric if options.declares_one_metric and log.has_score else None
     if log.exported_description:
-        return _restore_description(log.exported_description, source_metrics, options)
+        return _restore_description(
+            log.exported_description, source_metrics, waived_metric, options
+        )
     definition = ScoreDefinition(
         kind=log.kind,
         task=log.task,
@@ -164,6 +181,7 @@ def _describe_scores(log: ImportedLog, options: ImportOptions) -> ImportDescript
         graders=_hash_values(log.graders),
         score_values=dict(islice(options.score_values.items(), _MAX_NAME_COUNT)),
         source_metrics=source_metrics,
+        waived_metric=waived_metric if log.scorer_options else None,
         offered_metrics=_limit_names(log.offered_metrics),
         score_scales={log.metric: log.score_scale} if log.score_scale else {},
         omitted_tags=_limit_names(log.omitted_tags),

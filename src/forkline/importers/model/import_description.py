@@ -60,6 +60,7 @@ class ScoreDefinition(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=T
     score_values: dict[str, float | None] = {}
     # The name in the file of each metric that is stored under another. None matches any name.
     source_metrics: dict[str, str | None] = {}
+    waived_metric: str | None = None  # the name in the file that `--metric score` has made None
     excluded_metrics: list[str] = []  # of an import by 0.3.0: those that differ from `score`
     offered_metrics: list[str] = []  # the metrics of a log, or the columns of a table
     score_scales: dict[str, ScoreScale] = {}  # by stored name, of a table's selected metric
