@@ -7,7 +7,8 @@ then refused the sealed run for its late records.
 
 **Cause.** A log kept such a field as a tag unless the command both created and sealed the run. The repetition found the run, and so kept the field. Tags are part of a record's ID.
 
-**Fix.** Every submission keeps the field, so the state of the run no longer decides.
+**Fix.** Every submission keeps the field, so the state of the run no longer decides. Every submission also stores the sketches of its fields.
+Without those, the amendment of such a run with a late shard had lost its clusters, and passed with the lower bound 0.556 where the files have 0.531.
 
 **Rejected.** Omitting the field whenever the command has both flags. The last shard of a run may have them, and would then lose its clusters.
 

@@ -99,6 +99,22 @@ def test_separate_submissions_are_refused_until_they_equal_the_directory(eval_se
         assert getattr(report.result, name) == getattr(expected.result, name), name
 
 
+@pytest.mark.parametrize("is_same_set", [False, True])
+def test_task_with_a_new_id_meets_only_the_mark_of_its_own_set(eval_set_paths, is_same_set):
+    """A resumed eval set gives a task that had not started a new ID. A shard is another set."""
+    for path in eval_set_paths[2], Path("logs/logs.json"):  # An interrupted set has neither.
+        path.unlink()
+    records = list_records("logs", expects_later_logs=True)
+    *_, path = write_eval_set("logs" if is_same_set else "shard", ["easy", "medium", "hard"])
+    assert path.name != eval_set_paths[2].name
+    records += list_records(*path.parent.glob("*.eval"), expects_later_logs=True)
+    if is_same_set:
+        assert gate_records(records).decision == "pass"
+    else:
+        with pytest.raises(RunIncompleteError, match="lacks the logs of hard"):
+            gate_records(records)
+
+
 def test_mark_outlasts_an_unmarked_copy_and_the_exclusion_of_any_worker(eval_set_paths):
     unmarked = list_records(*eval_set_paths[:2])
     eval_set_paths[2].unlink()

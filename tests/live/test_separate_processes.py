@@ -4,6 +4,7 @@ import os
 import re
 
 import pytest
+from inspect_ai.log import read_eval_log
 from inspect_ai.scorer import accuracy, scorer, stderr
 
 import forkline
@@ -13,7 +14,14 @@ from forkline.live.metric_aliases import encode_metric_aliases
 from forkline.live.report_markers import write_report_marker
 from forkline.tokens import create_token
 from tests.client.conftest import refusing_url
-from tests.importers.inspect_logs import make_sample, make_samples, read_score, scripted, write_log
+from tests.importers.inspect_logs import (
+    make_sample,
+    make_samples,
+    read_score,
+    scripted,
+    write_eval_set,
+    write_log,
+)
 from tests.known_issues.commands import INVALID, PASSED, REFUSED, try_command, try_on_cluster
 from tests.live.test_live_runs import SECRET, extend_report_timeout, report_live
 
@@ -39,12 +47,12 @@ def renamed():
 def report_task(write_log, report_live, run_id, monkeypatch):
     """A function that reports a task of two epochs with a new reporter, as a process has."""
 
-    def report(name, task_scorer):
+    def report(name, task_scorer, **task_options):
         reporter = InspectReporter(os.environ["FORKLINE_URL"], run_id)
         monkeypatch.setattr(inspect_hook.ForklineHooks, "_get_reporter", lambda _: reporter)
         samples = [make_sample([1, int(n > 0)], f"{name} {n}") for n in range(10)]
         with report_live():
-            write_log(samples, name=name, scorer=task_scorer, epochs=2)
+            write_log(samples, name=name, scorer=task_scorer, epochs=2, **task_options)
 
     return report
 
@@ -79,6 +87,79 @@ def test_equal_scorers_and_tasks_with_several_get_no_alias(
     report_task("a", [scripted(), renamed()] if has_two_scorers else scripted())
     report_task("b", scripted())
     assert "score" not in client.seal(run_id).metrics
+
+
+@pytest.mark.parametrize("has_two_scorers", [False, True])
+def test_live_run_with_the_metric_score_is_gated(
+    report_task, try_on_cluster, client, run_id, has_two_scorers
+):
+    client.create_run(run_id, metric="score")
+    report_task("a", [*[renamed()] * has_two_scorers, scripted()], headline_metric="scripted")
+    report_task("b", renamed())
+    result = client.seal(run_id)
+    assert (result.estimate, result.design.test_count) == (pytest.approx(0.95), 20)
+    outcome = try_on_cluster("check", run_id, "--branch-depth=0", "--at-least=0.7")
+    assert outcome.exit_code == PASSED, outcome
+
+
+def test_unreported_shard_with_two_scorers_joins_its_live_run(
+    write_log, report_live, try_on_cluster, client, run_id
+):
+    samples = [make_sample([int(n > 1)], f"question {n}", f"q{n}") for n in range(20)]
+    task_options = {"scorer": [scripted(), renamed()], "headline_metric": "scripted"}
+    with report_live():
+        write_log(samples[:10], **task_options)
+    write_log(samples[10:], **task_options)
+    for _ in range(2):
+        outcome = try_on_cluster("runs", "submit", run_id, "logs/", "--create")
+        assert outcome.exit_code == PASSED, outcome
+    assert "score" not in client.seal(run_id).metrics
+    options = "--metric=scripted", "--branch-depth=0", "--at-least=0.5", "--json"
+    logs, live = (try_on_cluster("check", name, *options) for name in ("logs/", run_id))
+    assert live.parse_json()["gate_interval"] == logs.parse_json()["gate_interval"]
+
+
+def test_unreported_task_with_another_scorer_joins_its_live_run(
+    write_log, report_task, try_on_cluster, client, run_id
+):
+    report_task("a", scripted())
+    samples = [make_sample([0, 1], f"b {n}") for n in range(10)]
+    write_log(samples, name="b", scorer=renamed(), epochs=2)
+    outcome = try_on_cluster("runs", "submit", run_id, "logs/", "--create")
+    assert outcome.exit_code == PASSED, outcome
+    assert client.seal(run_id).metrics["score"].estimate == pytest.approx(0.725)
+    options = "--metric=score", "--branch-depth=0", "--at-least=0.5", "--json"
+    logs, live = (try_on_cluster("check", name, *options) for name in ("logs/", run_id))
+    assert live.parse_json()["gate_interval"] == logs.parse_json()["gate_interval"]
+
+
+def test_invalid_url_is_reported_on_standard_error(write_log, monkeypatch, capsys):
+    monkeypatch.setenv("FORKLINE_URL", "htp://127.0.0.1")
+    monkeypatch.setenv("FORKLINE_RUN", "run")
+    write_log(make_samples([1]))
+    assert "WARNING: Forkline has stored no scores" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize(
+    ("names", "expected_code"),
+    [(["easy"], REFUSED), (["easy", "hard"], PASSED), (["other"], PASSED)],
+)
+def test_logs_at_a_url_need_the_other_tasks_of_their_eval_set(
+    write_log, try_on_cluster, client, run_id, tmp_path, names, expected_code
+):
+    paths = dict(zip(["easy", "hard"], write_eval_set("logs", ["easy", "hard"]), strict=True))
+    paths["other"] = write_log(make_samples([1], [1])).location
+    for name in names:
+        path = tmp_path / paths[name]
+        header = read_eval_log(str(path), header_only=True)
+        reporter = InspectReporter(client.urls[0], run_id)
+        reporter.start_task(header)
+        reporter.add_log(header.eval.eval_id, f"file://{path}")
+        assert reporter.wait_until_sent()
+    client.seal(run_id)
+    outcome = try_on_cluster("check", run_id, "--at-least=0")
+    assert outcome.exit_code == expected_code, outcome
+    assert ("lacks the logs of hard" in outcome.stderr) == (expected_code == REFUSED)
 
 
 @pytest.mark.parametrize("is_directory", [False, True])

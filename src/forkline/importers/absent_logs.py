@@ -4,8 +4,10 @@ A harness that dies leaves the logs of its finished tasks, which are often the e
 """
 
 import os
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
+from itertools import chain
 from pathlib import Path
 
 from forkline.importers.directories import list_siblings, list_sidecar_files
@@ -64,11 +66,13 @@ def _find_absent_entries(
 ) -> dict[Path, list[ManifestEntry]]:
     """Return the entries that none of `logs` meets."""
     entries_by_path = dict(_iterate_manifests(arguments, logs))
-    listed_keys = {entry.keys[0] for entries in entries_by_path.values() for entry in entries}
+    listed_keys: dict[str, set[str]] = defaultdict(set)  # the further keys, by the first
+    for entry in chain.from_iterable(entries_by_path.values()):
+        listed_keys[entry.keys[0]].update(entry.keys[2:])
     for log in logs:
         # An eval set may list one task twice, with two solvers, so each log meets only its entry.
         if log.kind == "Inspect AI log" and log.manifest_keys[0] in listed_keys:
-            del log.manifest_keys[1:]
+            log.manifest_keys[1:] = sorted(listed_keys[log.manifest_keys[0]])
     present_keys = {key for log in logs for key in log.manifest_keys}
     models = {None, *(log.model for log in logs)}
     return {

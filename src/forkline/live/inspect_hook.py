@@ -47,7 +47,11 @@ class ForklineHooks(Hooks):
             self._get_reporter().fail_task(data.eval_id, data.log.location)
 
     async def on_run_end(self, data: RunEnd) -> None:
-        reporter = self._get_reporter()
+        # Inspect AI only logs a hook's errors, and discards log messages under `--display none`.
+        try:
+            reporter = self._get_reporter()
+        except Exception as error:  # an invalid URL, token, cluster ID or CA file
+            print(f"WARNING: Forkline has stored no scores: {error}", file=sys.stderr, flush=True)
+            return
         if not await anyio.to_thread.run_sync(reporter.wait_until_sent):
-            # Inspect AI discards log messages under `--display none`.
             print(reporter.describe_failure(), file=sys.stderr, flush=True)

@@ -7,13 +7,13 @@ from dataclasses import replace
 from functools import partial
 from typing import NamedTuple
 
-import fsspec  # type: ignore[import-untyped]  # Inspect AI writes its logs through it.
 from inspect_ai.log import EvalLog, EvalSample
 
 from forkline.client import Client
 from forkline.errors import ConflictError, ForbiddenError, RunExistsError, RunNotFoundError
 from forkline.importers import FileSet, ImportOptions
 from forkline.importers.inspect.running_task import RunningTask
+from forkline.importers.inspect.trials import get_task_id
 from forkline.importers.log_records import (
     encode_absent_logs,
     encode_absent_logs_on_record,
@@ -28,6 +28,7 @@ from forkline.live.import_labels import (
     has_declared_clusters,
     set_import_labels,
 )
+from forkline.live.log_downloads import download_log
 from forkline.live.metric_aliases import encode_metric_aliases, may_need_aliases
 from forkline.live.record_sender import RecordSender
 from forkline.live.report_markers import write_report_marker
@@ -217,13 +218,17 @@ class InspectReporter:
                     self._declared_clusters.add(tag)
         del self._tasks[eval_id]  # only now, because this call is repeated after an outage
         options = replace(options, is_declared_cluster=tag in self._declared_clusters)
-        return self._import_log(location, task.select_log_options(options))
+        return self._import_log(
+            location, get_task_id(task.header), task.select_log_options(options)
+        )
 
     def _import_log(
-        self, location: str, options: ImportOptions, has_alias: bool = False
+        self, location: str, task_id: str, options: ImportOptions, has_alias: bool = False
     ) -> list[bytes]:
-        path = fsspec.open_local(f"simplecache::{location}") if "://" in location else location
-        with FileSet([path], options, lambda notice: None) as files:
+        with (
+            download_log(location, task_id) as path,
+            FileSet([path], options, lambda notice: None) as files,
+        ):
             [log] = files.logs
             only_metric = log.metric if len(log.offered_metrics) == 1 else None
             if has_alias:
@@ -231,9 +236,8 @@ class InspectReporter:
             records = list(files.iterate_records())
         if records:
             self._last_log = log, options
-        assert log.attempt is not None
         sent = _SentLog(location, options, only_metric, has_alias, log.field_sketches)
-        self._sent_logs[log.attempt.task_id] = sent
+        self._sent_logs[task_id] = sent
         return records
 
     def _complete_suite(self) -> list[bytes]:
@@ -242,13 +246,12 @@ class InspectReporter:
         names = list_lost_tags([sketch for log in logs for sketch in log.field_sketches])
         metrics = {log.only_metric if log.options.metric is None else None for log in logs}
         has_alias = len(metrics) > 1 and None not in metrics
-        for log in logs:
+        for task_id, log in self._sent_logs.items():
             lacks_tag = any(x.name in names and not x.is_tag for x in log.field_sketches)
             if lacks_tag or (has_alias and not log.has_alias):
                 options = replace(log.options, tag_columns=[*log.options.tag_columns, *names])
-                self._sender.add_producer(
-                    partial(self._import_log, log.location, options, has_alias or log.has_alias)
-                )
+                arguments = log.location, task_id, options, has_alias or log.has_alias
+                self._sender.add_producer(partial(self._import_log, *arguments))
         return []
 
     def _encode_aliases(self) -> list[bytes]:

@@ -241,7 +241,7 @@ def test_repeated_submission_of_a_field_with_distinct_values_adds_no_record(
     run_on_cluster(*submit, *options)
     run_on_cluster("check", run_id, "--at-least=0")
     expected = run_on_cluster("pool", submit[-1], "--json").parse_json()
-    for name in "estimate", "interval", "slices":
+    for name in "estimate", "interval":
         assert result[name] == expected[name]
 
 

@@ -35,6 +35,7 @@ if TYPE_CHECKING:
     from forkline.cli.sources.file_source import FileSource
     from forkline.client import Client
     from forkline.importers import ImportOptions
+    from forkline.importers.checks.score_definition import DefinedScores
     from forkline.schema import Roster, RunInfo
 
 
@@ -117,7 +118,7 @@ def submit_files(
         _check_worker_id(source, worker_id, run)
         source.check_selector(options.where, allow_task=True)
         if is_existing_run:
-            _adapt_to_run(source, run, given, arguments, options)
+            _adapt_to_run(client, source, run, given, arguments, options)
         # A record cannot be taken back, so nothing is sent until every file has proved valid.
         records = source.iterate_records(allow_empty=is_existing_run and allow_incomplete)
         if not allow_incomplete:
@@ -194,7 +195,10 @@ def _check_against_records(
     parts = source.files.list_defined_scores()
     imports = probe_run_imports(client, run)
     summary = imports.build_summary()
-    check_pooled_scores([*summary.list_scores(imports.name, parts[0].metric), *parts], options)
+    stored_parts = summary.list_scores(imports.name, parts[0].metric)
+    if parts[0].metric == DEFAULT_METRIC:
+        _select_unaliased_metrics(stored_parts, parts)
+    check_pooled_scores([*stored_parts, *parts], options)
     if not options.has_planned_repeats:
         check_worker_jobs(summary, source.files.logs)
     has_times = any(log.first_retry_time is not None for log in source.files.logs)
@@ -205,6 +209,25 @@ def _check_against_records(
             raise ConflictError(
                 f"with these files, {imports.name} {imports.tables.describe_conflict()}"
             )
+
+
+def _select_unaliased_metrics(
+    stored_parts: list["DefinedScores"], parts: list["DefinedScores"]
+) -> None:
+    """Select the only metric of the `stored_parts` whose tests get their alias from `parts`.
+
+    A live evaluation adds the alias `DEFAULT_METRIC` last, so an outage leaves records without it.
+    """
+    unaliased_parts = [
+        part
+        for part in stored_parts
+        if part.definition.kind == "Inspect AI log" and len(part.definition.offered_metrics) == 1
+        if DEFAULT_METRIC not in part.definition.source_metrics
+    ]
+    test_ids = {test_id for part in parts if unaliased_parts for test_id in part.test_ids}
+    for part in unaliased_parts:
+        if test_ids.issuperset(part.test_ids):
+            part.metric = part.definition.offered_metrics[0]
 
 
 def _label_run(
@@ -269,7 +292,26 @@ def _create_run(
             raise
 
 
+def _has_task_without_alias(client: "Client", run: "RunInfo", source: "FileSource") -> bool:
+    """Return whether `run` holds a log's task and metric, and not as `DEFAULT_METRIC` too.
+
+    A live evaluation stores such records. An alias on only the later tests would split the task.
+    """
+    from forkline.cli.sources.run_imports import probe_run_imports
+
+    metrics = {(log.kind, log.task, log.metric) for log in source.files.logs if log.task}
+    if not metrics:
+        return False
+    return any(
+        (definition.kind, definition.task, name) in metrics
+        for definition, *_ in probe_run_imports(client, run).build_summary().groups
+        if DEFAULT_METRIC not in (*definition.source_metrics, *definition.offered_metrics)
+        for name in definition.offered_metrics
+    )
+
+
 def _adapt_to_run(
+    client: "Client",
     source: "FileSource",
     run: "RunInfo | None",
     given: dict[str, Any],
@@ -286,7 +328,9 @@ def _adapt_to_run(
         # An unscored log that does not declare its keys needs --score-key, as several keys do.
         has_unknown_keys = options.score_key and not any(log.offered_metrics for log in logs)
         has_several = has_unknown_keys or any(len(log.scores) > 1 for log in logs)
-        if "metric" in run_arguments or has_several:
+        if "metric" in run_arguments or (
+            has_several and not (run and _has_task_without_alias(client, run, source))
+        ):
             source.files.alias_metric(DEFAULT_METRIC)
     for name, value in required.items():
         if run_arguments.get(name) == value:

@@ -11,8 +11,8 @@ import msgspec
 from forkline.errors import InvalidRecordError
 from forkline.importers.model.imported_log import ManifestEntry, hash_content
 
-_EVAL_SET_NAME = "eval-set.json"  # written before the first task starts
-_MANIFEST_NAMES = (_EVAL_SET_NAME, "logs.json", "listing.json")
+EVAL_SET_NAME = "eval-set.json"  # written before the first task starts
+_MANIFEST_NAMES = (EVAL_SET_NAME, "logs.json", "listing.json")
 
 
 class _ListedTask(msgspec.Struct):
@@ -49,7 +49,7 @@ def _list_tasks(document: Any, is_eval_set: bool) -> list[tuple[str | None, _Lis
 def read_manifest(path: Path) -> list[ManifestEntry]:
     """Return the logs that `path` lists, or none if another program wrote it."""
     data = gzip.decompress(path.read_bytes()) if path.suffix == ".gz" else path.read_bytes()
-    is_eval_set = path.name.startswith(_EVAL_SET_NAME)
+    is_eval_set = path.name.startswith(EVAL_SET_NAME)
     try:
         tasks = _list_tasks(json.loads(data), is_eval_set)
     except (ValueError, RecursionError, LookupError, TypeError, AttributeError) as error:
@@ -63,12 +63,16 @@ def read_manifest(path: Path) -> list[ManifestEntry]:
         if name.removesuffix(".gz").endswith((".eval", ".json")) and not name.startswith(".")
     ]
     entries = []
-    for log_path, item in tasks:
+    for index, (log_path, item) in enumerate(tasks):
         task = item.task or item.name or item.task_id
         arguments = item.task_args if item.task_args_passed is None else item.task_args_passed
         paths = tuple(os.path.join(path.parent, x) for x in log_names if item.task_id in x)
         has_file = bool(paths or (log_path and os.path.isfile(path.parent / log_path)))
-        keys = build_manifest_keys(item.task_id, task, arguments)
+        keys: tuple[str, ...] = build_manifest_keys(item.task_id, task, arguments)
+        if is_eval_set:
+            # Only a task that has started keeps its ID, so the first task's identifies the set.
+            # Shards in other directories may have the same tasks and the same `eval_set_id`.
+            keys += (hash_content([tasks[0][1].task_id, index, keys[1], item.model])[:16],)
         planned_paths = paths if is_eval_set else None
         entries.append(ManifestEntry(task, item.model, keys, has_file, planned_paths))
     return entries

@@ -106,6 +106,8 @@ class RunningTask:
         if (imported := convert_log(log, options)).error:
             raise imported.error
         _remove_unfinished_epochs(imported)
+        if options.metric == DEFAULT_METRIC:  # The finished log will store its metric as this one.
+            imported.source_metrics[DEFAULT_METRIC] = imported.source_metric
         has_scores = any(imported.executions.values())
         return _make_provisional(imported) if has_scores else None
 

@@ -168,7 +168,8 @@ class ManifestEntry:
     task: str
     model: str | None
     # The first identifies the log. The second is that of any other log of the same task.
-    keys: tuple[str, str]
+    # A task of an eval set has a third, which it keeps if a resumption gives it a new task ID.
+    keys: tuple[str, ...]
     has_file: bool
     # Of a task of an eval set: its logs, which may be unfinished. None for any other entry.
     planned_log_paths: tuple[str, ...] | None = None
