@@ -37,6 +37,7 @@ outdated. The [manual](../docs/README.md) describes the present.
 - [A gate that decides from results](gates-from-sums.md)
 - [A gate on several checks](policy-gate.md)
 - [The time of a gate](gate-latency.md)
+- [Selection that the records hardly show](untraced-selection.md)
 - [Comparing two runs in the cluster](cluster-comparison.md)
 - [Comparisons from summaries](run-summaries.md)
 - [Ranks and trends](ranks-and-trends.md)

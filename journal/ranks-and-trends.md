@@ -49,7 +49,30 @@ The variance of a contrast follows from those of its pairs, so the gates' margin
 If the margin for unseen tests also counts as noise, greedy decoding has 0% and 3% in two sets. Three of 400 tests that fail for good then raise an alarm, although a sign test gives 1/8, so it does not count.
 
 The guarantee for blocks is measured, not proved: margins are not exactly proportional to standard errors, and the pairs are a sample of 4w.
-Running the trend again after each checkpoint is a further multiplicity, which was not measured.
+
+## Repeated looks
+
+Running the trend again after each checkpoint is a further multiplicity. `python -m experiments.repeated_trend_looks` builds three rules that bound the false alarms of all looks together:
+
+- **By look:** the look at n checkpoints gets 1 / (n (n − 1)) of the error rate.
+- **Fixed, early:** all looks test a prefix of one family of contrasts, whose blocks are aligned and have 2^k checkpoints. Size k gets 1 / ((k + 1)(k + 2)) of the error rate, and its block j gets 1 / (j (j + 1)) of that.
+- **Fixed, harmonic:** the same family, with equal shares for the sizes, and shares proportional to 1 / j up to the limit of 1,000 checkpoints.
+
+The table has the share of series with an alarm. Only the first row looks more than once. The first five rows have 200 trials, and the others 40.
+
+| Series | Now | By look | Fixed, early | Fixed, harmonic |
+|---|--:|--:|--:|--:|
+| Flat, 12 steps of 200 tests, a look after each | 16% | 4% | 3.5% | 0% |
+| A fall of 7 points between two steps of 500 tests | 82.5% | 73% | 73% | 38.5% |
+| The last of 5 steps is lower by 8 | 92.5% | 63.5% | 72.5% | 48.5% |
+| The last 3 of 12 are lower by 5 | 88% | 31.5% | 54% | 46.5% |
+| The last of 12 is lower by 10 | 99% | 75% | 91.5% | 85.5% |
+| 3 points over 50 steps of 1,000 tests | 100% | 47.5% | 92.5% | 97.5% |
+| The last of those 50 is lower by 8 | 100% | 80% | 90% | 90% |
+| 6 points over 24 steps, with 8 forks | 67.5% | 0% | 7.5% | 5% |
+
+Each rule ends the excess of false alarms, and none was kept. A call cannot tell whether it is the only look, so every single look would pay. Under the best rule, `trend --check` exits with 0 after
+a lasting fall of 5 points in 46% of series, against 12% now. With forks it does so in 67.5%, against 25%. That trades false alarms for more missed regressions. The expected failure stays.
 
 ## What failed
 

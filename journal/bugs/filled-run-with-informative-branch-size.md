@@ -34,6 +34,8 @@ belong to four forks. The first is every early look at an evenly forked run.
 missing. In 180 trials the complete run had the warning 18 times. The gate's interval always contained the true score and the
 complete run's interval. So it did in 240 further trials with σ = 0.06 or 0.15, of which 43 had the warning.
 
+[Three further rules](../untraced-selection.md#missing-workers-and-informative-sizes) were measured on the gate that decides from sums, with the same outcome.
+
 **Cost.** None.
 
 **Test.** The expected failure in `tests/known_issues/`.
