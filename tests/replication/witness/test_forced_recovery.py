@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from forkline.archives.archive_manager import ArchiveManager
 from forkline.errors import ConfigurationError, RunSealedError, UnavailableError
-from forkline.metadata.registry import RUNS_PREFIX
+from forkline.metadata.registry import GENERATION_KEY, RUNS_PREFIX, decode_generation
 from forkline.replication.witness.handoff import Handoffs
 from forkline.replication.witness.metadata_recovery import _Recovery
 from forkline.replication.witness.witness_store import WITNESS_FILE_NAME
@@ -527,3 +527,44 @@ def test_retention_resumes_once_a_current_disk_returns_after_its_replacement(is_
         assert get_stored_run(cluster).is_deleted != is_pinned
 
     simulate(steps, retention_seconds=30)
+
+
+@pytest.mark.parametrize("restart_seconds", [3, 20])
+@pytest.mark.parametrize("is_forced", [False, True])
+def test_empty_disks_wait_for_the_node_that_has_begun_the_recovery(
+    monkeypatch, is_forced, restart_seconds
+):
+    """The three empty disks look like a whole cluster until an intact one has listed the nodes."""
+    join_recovery, delays_seconds = _Recovery._join_recovery, {}
+
+    async def join_after_delay(recovery):
+        await asyncio.sleep(delays_seconds.pop(recovery._node.name, 0))
+        await join_recovery(recovery)
+
+    async def steps(cluster):
+        intact, empty = cluster.machines[:2], cluster.machines[2:]
+        await create_sealed_run(intact[0])
+        expected_result = await get_result(intact[0])
+        for machine in cluster.machines:
+            machine.lose_power()
+            machine.settings = replace(
+                machine.settings, recover_metadata=True, allow_missing_nodes=is_forced
+            )
+        for machine in empty:
+            delete_files(machine, "")
+        cluster.replace_store(EMPTY_STORE)
+        delays_seconds.update({machine.node_name: restart_seconds for machine in intact})
+        for machine in intact:
+            machine.start()
+        await asyncio.sleep(0.5)  # a real node on an empty disk waits for the recovery to begin
+        for machine in empty:
+            machine.start()
+        await asyncio.sleep(restart_seconds - 1)
+        assert decode_generation(cluster.metadata.entries[GENERATION_KEY]).state == "recovering"
+        assert not any(isinstance(machine.exit_error, ConfigurationError) for machine in empty)
+        if is_forced:
+            await asyncio.sleep(10)
+            assert await get_result(empty[0]) == expected_result
+
+    monkeypatch.setattr(_Recovery, "_join_recovery", join_after_delay)
+    simulate(steps, 5)

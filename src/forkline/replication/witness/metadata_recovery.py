@@ -2,7 +2,8 @@
 
 1. A node with `recover_metadata` finds the store stale or damaged. It removes the damaged entries,
    and begins a generation in the state recovering. Every node that sees this restarts into it, so
-   no older process can acknowledge.
+   no older process can acknowledge. The node adds its name to a store that lacks it, so that nodes
+   on empty disks wait for it.
 2. Each node merges its copies of the nodes' entries into the store, and serves its copies of runs.
 3. The responding node with the first name merges the copies of each run, once every node responds
    and every majority of every home group has a complete disk. It then makes the generation current.
@@ -42,6 +43,7 @@ from forkline.metadata.model import (
 from forkline.metadata.registry import (
     CLUSTER_ID_KEY,
     GENERATION_KEY,
+    LAST_NODE_KEY,
     LAYOUT_KEY,
     NODES_PREFIX,
     RUNS_PREFIX,
@@ -273,10 +275,17 @@ class _Recovery:
             state="recovering",
             reason="",
         )
+        conditions = {CLUSTER_ID_KEY: get_revision(cluster), GENERATION_KEY: get_revision(entry)}
+        node_key, node_writes = NODES_PREFIX + self._node.name, {}
+        if await store.get(node_key) is None:  # else empty disks could finish during the restart
+            node = Node(name=self._node.name, url="", protocol_version=self._node.protocol_version)
+            conditions[node_key] = 0
+            node_writes = dict.fromkeys((node_key, LAST_NODE_KEY), encode_value(node))
         logger.warning("beginning recovery %d of the metadata store", generation.number)
         await store.commit(
-            {CLUSTER_ID_KEY: get_revision(cluster), GENERATION_KEY: get_revision(entry)},
+            conditions,
             {
+                **node_writes,
                 CLUSTER_ID_KEY: header.cluster_id,
                 GENERATION_KEY: encode_value(generation),
                 format_generation_key(generation): b"",
@@ -396,6 +405,12 @@ class _Recovery:
         have_all_joined = not (silent_names or unknown_count)
         if not (have_all_joined or may_omit_nodes):
             return
+        # Such an entry is from `_begin_generation`, and no disk that knows its node has joined.
+        if unknown_names := [n for n in silent_names if not (nodes[n].epoch or nodes[n].addresses)]:
+            raise UnavailableError(
+                "no disk with the cluster's metadata has joined, and there is no reply from "
+                + advise_start(unknown_names)
+            )
         is_permitted = any(page.allows_missing_nodes for page in pages.values())
         generations = (page.generation for page in pages.values())
         self._last_forced = _select_last_forced(self._registry.generation, *generations)
