@@ -97,18 +97,18 @@ def _list_subsets(holdings: sparse.csr_array) -> Integers:
     The sets ascend by size.
     """
     holdings.sort_indices()
-    starts, sets = (x.astype(np.int64) for x in (holdings.indptr, holdings.indices))
-    rows = np.flatnonzero(np.diff(starts))
-    smallest_sets = sets[starts[rows]]
+    rows, sets = np.flatnonzero(np.diff(holdings.indptr)), holdings.indices.astype(np.int64)
+    starts = np.append(holdings.indptr[rows], len(sets)).astype(np.int64)
+    smallest_sets, masks = sets[starts[:-1]], np.bitwise_or.reduceat(1 << (sets % 63), starts[:-1])
     counts = np.bincount(smallest_sets, minlength=holdings.shape[1])
     ranges = np.array([counts.cumsum() - counts, counts.cumsum()])
-    masks, superset_counts = np.zeros((2, holdings.shape[0]), np.int64)
-    masks[rows] = np.bitwise_or.reduceat(1 << (sets % 63), starts[rows])
-    supersets = np.full((holdings.shape[0], _MAX_SUPERSET_COUNT + 1), -1)
-    candidates, holders = sort_rows(rows, smallest_sets), np.full(holdings.shape[1], -1)
+    candidates, holders = sort_rows(np.arange(len(rows)), smallest_sets), np.full(len(counts), -1)
+    superset_counts = np.zeros(len(rows), np.int64)
+    supersets = np.full((len(rows), _MAX_SUPERSET_COUNT + 1), -1)
     _find_supersets(starts, sets, masks, candidates, ranges, holders, superset_counts, supersets)
     supersets[superset_counts > _MAX_SUPERSET_COUNT] = -1
-    return np.array([np.nonzero(supersets >= 0)[0], supersets[supersets >= 0]])
+    positions, columns = np.nonzero(supersets >= 0)
+    return np.array([rows[positions], rows[supersets[positions, columns]]])
 
 
 @compile_kernel
