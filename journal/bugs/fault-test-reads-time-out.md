@@ -30,7 +30,11 @@ timeout of 2 s until it was answered, and submitters use a run until the next on
 limit and its polls filled the reducer's queue. One run with a lifetime of a second was still growing after 390 s. That orchestrator also sealed nothing more.
 
 After three refused seals, an orchestrator now abandons a read that times out, and starts its next run, as it does after a prompt reply.
-The final audit still seals that run and reads it at every node. No timeout, rate, schedule or seed has changed.
+The final audit requires a read of that run from every node while it is open, and then seals it. No timeout, rate, schedule or seed has changed.
+Our first version lacked that read. An independent tester (a model) showed that it missed a hang of such reads, and wrote the correction.
+
+The growth is the smaller part: the same tester found that reads of those runs had timed out at under 200 records. The loop matters because it keeps
+the run open and its reducer busy for longer than the 90 s that a progress check waits.
 
 ## 3. The other tests oversubscribed the cores (the test command)
 
@@ -39,7 +43,9 @@ and 220 jobs on the root's threads. It takes 1 s on an idle machine, and 3 s in 
 computes for 1.3 ms. So its time follows the latency of wakeups. A read can also wait for one earlier reduce of its run, and for those of other such runs.
 The niceness of 12 was a wrong guess: threads with a niceness of 2 woke after 1.9 ms, and those with 12 after 2.2 ms.
 
-`scripts/test` now runs the tests marked `starts_first`, with all fault tests, before the others. The number of rounds is unchanged: 27 for scores, against 18 to 21 in 0.5.0.
+`scripts/test` now runs the tests marked `starts_first`, with all fault tests, before the others. **That removes load which had exposed the first cause.**
+Reads of small partitioned runs still take over 12 s now and then on an overloaded machine. A replay without faults reached only 7 to 8 s, so the account above is not proved to be complete.
+The number of rounds is unchanged: 27 for scores, against 18 to 21 in 0.5.0.
 
 **Tests.** `test_time_to_exclude_a_superset_does_not_grow_with_its_size` counts the kernel's reads, and
 `test_orchestrator_abandons_only_a_slow_read_of_an_open_run` scripts the replies. The count of distinct estimates has no test of its cost.

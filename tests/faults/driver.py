@@ -52,6 +52,7 @@ class LoadDriver:
         self._submit_interval_seconds = len(urls) * SUBMITTERS_PER_NODE / requests_per_second
         self._runs: list[Run] = []
         self._active_runs: dict[int, Run] = {}  # by orchestrator
+        self._abandoned_runs: list[Run] = []  # open, and a read of each has timed out
         self._stopped = threading.Event()
         self._executor = ThreadPoolExecutor(max_workers=256)
 
@@ -103,7 +104,13 @@ class LoadDriver:
         self.require_reply("seal", probe, self.urls)
 
     def audit_all_runs(self) -> None:
-        """Seal every run, and fetch its result and both of its exports from every node."""
+        """Seal every run, and fetch its result and both of its exports from every node.
+
+        Before that, every node must answer a read of each abandoned run while it is open.
+        """
+        for run in self._abandoned_runs:
+            for url in self.urls:
+                self.require_reply("labelled_read", run, [url])
 
         def audit_runs(url: str) -> None:
             for run in self._runs:
@@ -184,7 +191,9 @@ class LoadDriver:
         # A run without records refuses every seal. It then grows until the next run exists, so
         # each retry of a read that has timed out would take longer, and none would end.
         is_open = {race.result() for race in races} == {HTTPStatus.CONFLICT}
-        self._send_until_answered(rng, "labelled_read", run, retries_timeouts=not is_open)
+        status = self._send_until_answered(rng, "labelled_read", run, retries_timeouts=not is_open)
+        if is_open and status == NO_REPLY:
+            self._abandoned_runs.append(run)
         self._stopped.wait(rng.uniform(0, 0.5))
         self._send_until_answered(rng, "late_export", run)
         if rng.random() < 0.1:

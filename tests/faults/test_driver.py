@@ -26,7 +26,7 @@ def test_orchestrator_abandons_only_a_slow_read_of_an_open_run(
 ):
     kinds, remaining_failures = [], iter(failures)
 
-    def send_request(kind, run_id, url, request, timeout_seconds):
+    def send_request(kind, run_id, url, request, timeout_seconds=None):
         kinds.append(kind)
         status, response = seal_status if kind == "seal" else 200, ""
         if kind == "labelled_read":
@@ -40,6 +40,10 @@ def test_orchestrator_abandons_only_a_slow_read_of_an_open_run(
     monkeypatch.setattr(driver, "RUN_LIFETIMES_SECONDS", (0.0,))
     with closing(driver.LoadDriver(["url"], recorder, 0, 1)) as load_driver:
         load_driver._orchestrate_run(0, random.Random(0))
+        reads = ["labelled_read"] * expected_read_count
+        assert kinds == ["create", "export", "seal", "seal", "seal", *reads, "late_export"]
+        kinds.clear()
+        load_driver.audit_all_runs()
 
-    reads = ["labelled_read"] * expected_read_count
-    assert kinds == ["create", "export", "seal", "seal", "seal", *reads, "late_export"]
+    # The audit repeats an abandoned read until it is answered, and only then seals the run.
+    assert kinds.index("seal") == len(failures) + 1 - expected_read_count
