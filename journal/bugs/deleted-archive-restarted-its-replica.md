@@ -6,6 +6,6 @@
 
 **Cause.** `ArchiveStore` read each file's size after the rename and the fsync of the directory.
 
-**Fix.** It reads the size before the rename. The periodic check then finds the file missing, as it does after any later deletion. This has no cost.
+**Fix.** It reads the size before the rename, and `LocalDisk.rename` ignores a missing file when it sets the times. An independent tester (a model) found that second call. The periodic check then finds the file missing, as it does after any later deletion. This has no cost.
 
 **Test.** `test_archive_that_is_deleted_during_its_installation_is_marked_as_damaged` in `tests/storage/test_archive_store.py`.

@@ -1,5 +1,6 @@
 import asyncio
 import errno
+import os
 import shutil
 from pathlib import Path
 from unittest import mock
@@ -44,7 +45,7 @@ def test_only_an_archive_with_the_expected_digest_stays_unmarked(version, tmp_pa
 def test_archive_that_is_deleted_during_its_installation_is_marked_as_damaged(tmp_path):
     (tmp_path / "archives").mkdir()
     stream_ids, disk = ["deleted", "intact"], LocalDisk(str(tmp_path))
-    deleted_path, rename = ArchiveStore.get_path("deleted"), disk.rename
+    deleted_path, rename = ArchiveStore.get_path("deleted"), os.rename
     for stream_id in stream_ids:
         (tmp_path / stream_id).write_text(stream_id)
 
@@ -58,5 +59,5 @@ def test_archive_that_is_deleted_during_its_installation_is_marked_as_damaged(tm
         assert await archives.check_all_files() == [deleted_path]
         assert list(filter(archives.has_intact_archive, stream_ids)) == ["intact"]
 
-    with mock.patch.object(disk, "rename", rename_and_delete):
+    with mock.patch.object(os, "rename", rename_and_delete):
         asyncio.run(install_archives())

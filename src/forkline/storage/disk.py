@@ -205,7 +205,8 @@ class LocalDisk:
 
     def rename(self, source: str, target: str) -> None:
         os.rename(self.get_absolute_path(source), self.get_absolute_path(target))
-        os.utime(self.get_absolute_path(target))  # a ctime after the mtime marks a restored file
+        with contextlib.suppress(FileNotFoundError):  # as if it had been deleted a moment later
+            os.utime(self.get_absolute_path(target))  # a ctime after the mtime marks a restore
 
     def remove(self, path: str) -> None:
         Path(self._root, path).unlink(missing_ok=True)
