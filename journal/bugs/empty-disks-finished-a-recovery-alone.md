@@ -11,6 +11,7 @@ A sealed run got 404, an open one was created again without its records, and the
 
 **Cost.** If that node is lost at once, and no other disk knows it, the recovery waits until it starts on an empty directory.
 
-**Limit.** Once an intact disk has stored its list, `--allow-missing-nodes` waits 5 s for each node, as before.
+**Limit.** Once an intact disk has stored its list, `--allow-missing-nodes` gives up the nodes that are silent, as before. Its 5 s count from the start of each waiting node.
+So empty disks can still finish alone if the intact nodes pause then, or on a restored store. A second tester saw no wrong reply in five such trials, and the intact nodes put their runs back.
 
 **Test.** `test_empty_disks_wait_for_the_node_that_has_begun_the_recovery` in `tests/replication/witness/test_forced_recovery.py`.
