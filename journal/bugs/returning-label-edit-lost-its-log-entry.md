@@ -6,7 +6,7 @@
 
 **Cause.** `merge_returning_copy` took the disk's labels, but kept the store's request log. A backup accepts a changed label only if that log has the last edit of its manifest.
 
-**Fix.** The merge also takes the disk's label log, if that continues the store's. This has no cost.
+**Fix.** The merge also takes the disk's label log, if that continues the store's. That includes equal label versions, because an edit without effect is logged too; a second tester found that case. This has no cost.
 
 **Limit.** If the store has logged a refused label edit since the recovery, the two logs fork, and the store's stays. The other disks would take a forked log for a restore of the store.
 

@@ -160,6 +160,8 @@ def test_returning_seal_contradicts_a_stream_that_went_on_without_it(lost_names,
     ("stored_keys", "stored_version", "expected_keys"),
     [
         pytest.param((b"a",), 1, (b"a", b"b"), id="continued"),
+        pytest.param((b"a",), 2, (b"a", b"b"), id="continued by an edit without effect"),
+        pytest.param((b"a", b"b", b"c"), 2, (b"a", b"b", b"c"), id="behind by such an edit"),
         pytest.param((b"a", b"refusal"), 1, (b"a", b"refusal"), id="forked"),
         pytest.param((b"a", b"c"), 2**32 + 1, (b"a", b"c"), id="edited after the recovery"),
     ],

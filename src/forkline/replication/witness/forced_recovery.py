@@ -92,7 +92,8 @@ def merge_returning_copy(own: Run, stored: Run, *, was_replaced: bool) -> Run | 
     labelled = max(stored, own, key=lambda run: run.label_version)
     logs = stored.request_logs
     # The disks with `stored` would take a log that forks from theirs for a restore of the store.
-    if labelled is own and "labels" in own.request_logs and includes_label_edits(own, stored):
+    is_current = own.label_version >= stored.label_version  # an edit without effect keeps it
+    if is_current and "labels" in own.request_logs and includes_label_edits(own, stored):
         logs = logs | {"labels": own.request_logs["labels"]}
     base = max(stored, own, key=lambda run: (run.is_deleted, run.primary_stream.is_final))
     merged = replace(
