@@ -458,6 +458,25 @@ def test_runs_with_two_judges_are_not_compared(write_samples):
         check_compared_scores(parts, ImportOptions())
 
 
+@pytest.mark.parametrize("other_metadata", [{"judge_model": "lenient"}, {}])
+@pytest.mark.parametrize("is_baseline_waived", [False, True])
+def test_allow_mixed_models_does_not_waive_the_judge(
+    write_samples, other_metadata, is_baseline_waived
+):
+    def define_scores(metadata, is_waived):
+        path, _ = write_samples(["yes"])
+        edit_results(path, configs={"scripted": {"metadata": metadata}})
+        return open_files(path, allow_mixed_models=is_waived).list_defined_scores()
+
+    baseline = define_scores({"judge_model": "strict", "size": 1}, is_baseline_waived)
+    same_judge = define_scores({"judge_model": "strict", "size": 2}, True)
+    check_compared_scores(baseline + same_judge, ImportOptions())
+    parts = baseline + define_scores(other_metadata, True)
+    with pytest.raises(ConflictError, match=r"metadata\.judge_model.*--allow-mixed-scoring"):
+        check_compared_scores(parts, ImportOptions(allow_mixed_models=True))
+    check_compared_scores(parts, ImportOptions(allow_mixed_scoring=True))
+
+
 def test_field_of_a_document_does_not_replace_the_tag_of_its_task(tmp_path):
     (path,) = write_harness_output(tmp_path, {"quiz": [1, 0] * 5})
     path.write_text(path.read_text().replace('"doc": {', '"doc": {"task": "algebra", '))

@@ -1,9 +1,12 @@
 """Processes that know nothing of each other give a run the result of all their logs."""
 
+import asyncio
 import os
 import re
+import shutil
 
 import pytest
+from inspect_ai.hooks import EvalSetStart, TaskStart
 from inspect_ai.log import read_eval_log
 from inspect_ai.scorer import accuracy, scorer, stderr
 
@@ -233,3 +236,41 @@ def test_marker_of_an_outage_leaves_the_content_ids_of_a_run(write_log, try_on_c
     assert try_on_cluster("runs", "submit", run_id, "logs/", "--create").exit_code == PASSED
     assert write_report_marker(log.location, run_id)
     assert try_on_cluster("runs", "submit", run_id, "logs/", "--create").exit_code == PASSED
+
+
+def test_submission_that_is_repeated_after_a_live_shard_adds_no_record(
+    write_log, report_live, try_on_cluster, client, run_id
+):
+    samples = [make_sample([int(n > 1)], f"question {n}", f"q{n}") for n in range(20)]
+    task_options = {"scorer": [scripted(), renamed()], "headline_metric": "scripted"}
+    client.create_run(run_id)
+    submit = "runs", "submit", run_id, write_log(samples[:10], **task_options).location, "--json"
+    record_ids = try_on_cluster(*submit).parse_json()["record_ids"]
+    with report_live():
+        write_log(samples[10:], **task_options)
+    client.seal(run_id)
+    assert try_on_cluster(*submit).parse_json()["record_ids"] == record_ids
+    outcome = try_on_cluster("check", run_id, "--metric=scripted", "--at-least=0.1")
+    assert outcome.exit_code == PASSED, outcome
+
+
+@pytest.mark.parametrize("prefix", ["", "file://"])
+@pytest.mark.parametrize("names", [["easy"], ["easy", "hard"]])
+def test_log_outside_its_eval_set_needs_the_other_tasks(
+    write_log, try_on_cluster, client, run_id, tmp_path, monkeypatch, names, prefix
+):
+    """`inspect eval-retry` writes to ./logs, where the manifest of the set is absent."""
+    paths = dict(zip(["easy", "hard"], write_eval_set("suite", ["easy", "hard"]), strict=True))
+    reporter, hooks = InspectReporter(client.urls[0], run_id), inspect_hook.ForklineHooks()
+    monkeypatch.setattr(hooks, "_get_reporter", lambda: reporter)
+    asyncio.run(hooks.on_eval_set_start(EvalSetStart("set", f"{prefix}{tmp_path}/suite")))
+    for name in names:
+        log = read_eval_log(str(paths[name]), header_only=True)
+        event = TaskStart("set", log.eval.run_id, log.eval.eval_id, log.eval, log.plan)
+        asyncio.run(hooks.on_task_start(event))
+        reporter.add_log(log.eval.eval_id, shutil.copy(paths[name], tmp_path / f"{name}.eval").name)
+    assert reporter.wait_until_sent()
+    client.seal(run_id)
+    outcome = try_on_cluster("check", run_id, "--at-least=0")
+    assert outcome.exit_code == (PASSED if "hard" in names else REFUSED), outcome
+    assert ("lacks the logs of hard" in outcome.stderr) == ("hard" not in names)

@@ -5,7 +5,7 @@ import sys
 from typing import TYPE_CHECKING
 
 import anyio.to_thread
-from inspect_ai.hooks import Hooks, RunEnd, SampleEnd, TaskEnd, TaskStart, hooks
+from inspect_ai.hooks import EvalSetStart, Hooks, RunEnd, SampleEnd, TaskEnd, TaskStart, hooks
 from inspect_ai.log import EvalLog
 
 if TYPE_CHECKING:
@@ -18,6 +18,7 @@ class ForklineHooks(Hooks):
 
     def __init__(self) -> None:
         self._reporters: dict[tuple[str, str], InspectReporter] = {}  # by URLs and run ID
+        self._log_directories: dict[str | None, str] = {}  # by the ID of an eval set
 
     def enabled(self) -> bool:
         return bool(os.environ.get("FORKLINE_URL") and os.environ.get("FORKLINE_RUN"))
@@ -33,8 +34,13 @@ class ForklineHooks(Hooks):
             self._reporters[key] = InspectReporter(*key)
         return self._reporters[key]
 
+    async def on_eval_set_start(self, data: EvalSetStart) -> None:
+        path = data.log_dir
+        self._log_directories[data.eval_set_id] = path if "://" in path else os.path.abspath(path)
+
     async def on_task_start(self, data: TaskStart) -> None:
-        self._get_reporter().start_task(EvalLog(eval=data.spec, plan=data.plan))
+        header = EvalLog(eval=data.spec, plan=data.plan)
+        self._get_reporter().start_task(header, self._log_directories.get(data.eval_set_id))
 
     async def on_sample_end(self, data: SampleEnd) -> None:
         self._get_reporter().add_sample(data.eval_id, data.sample)

@@ -20,7 +20,7 @@ from forkline.importers.log_records import (
     encode_logs,
 )
 from forkline.importers.model.field_sketches import FieldSketch, list_lost_tags
-from forkline.importers.model.import_description import AbsentLog
+from forkline.importers.model.import_description import AbsentLog, build_absent_log
 from forkline.importers.model.imported_log import ImportedLog
 from forkline.importers.model.run_labels import MODEL_LABEL, TEST_ID_LABEL, build_import_labels
 from forkline.live.import_labels import (
@@ -28,7 +28,7 @@ from forkline.live.import_labels import (
     has_declared_clusters,
     set_import_labels,
 )
-from forkline.live.log_downloads import download_log
+from forkline.live.log_downloads import download_eval_set, download_log
 from forkline.live.metric_aliases import encode_metric_aliases, may_need_aliases
 from forkline.live.record_sender import RecordSender
 from forkline.live.report_markers import write_report_marker
@@ -67,9 +67,12 @@ class InspectReporter:
         self._declared_clusters: set[str | None] = set()  # the `cluster_by` of each task
         self._lacks_marker = False  # neither a label nor a marker says so for some log
 
-    def start_task(self, header: EvalLog) -> None:
-        """Create the run unless it exists, and report which samples the task plans."""
+    def start_task(self, header: EvalLog, eval_set_directory: str | None = None) -> None:
+        """Create the run unless it exists, and report the task's samples and its set's tasks."""
         self._sender.add_producer(partial(self._encode_plan, RunningTask(header)), is_required=True)
+        if eval_set_directory:
+            producer = partial(self._encode_eval_set, header.eval.eval_id, eval_set_directory)
+            self._sender.add_producer(producer, is_required=True)
         self._sender.add_producer(self._encode_marks, is_required=True)
 
     def add_sample(self, eval_id: str, sample: EvalSample) -> None:
@@ -121,6 +124,25 @@ class InspectReporter:
         return self._encode_provisional_log(
             task.convert_plan(options), task.select_options(options)
         )
+
+    def _encode_eval_set(self, eval_id: str, directory: str) -> list[bytes]:
+        """With a set's first task, mark the others. A retry elsewhere will find no manifest."""
+        if eval_id not in self._tasks:
+            return []
+        try:
+            entries = download_eval_set(directory)
+        except Exception:  # Each file system has its own errors. The finished log reads it again.
+            return []
+        # A resumed set meets these marks only if its first task has started, and so keeps its ID.
+        if not entries or entries[0].keys[0] not in self._tasks[eval_id][0].absent_log.keys:
+            return []
+        marks = [
+            build_absent_log(x.task, x.keys) for x in entries[1:] if x.model == entries[0].model
+        ]
+        if self._imported_record:
+            return encode_absent_logs_on_record(self._imported_record, marks)
+        self._unsent_marks += marks
+        return []
 
     def _encode_provisional_log(self, log: ImportedLog, options: ImportOptions) -> list[bytes]:
         if records := list(encode_logs([log], options)):

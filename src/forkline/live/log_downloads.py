@@ -7,7 +7,19 @@ from pathlib import Path
 
 import fsspec  # type: ignore[import-untyped]  # Inspect AI writes its logs through it.
 
-from forkline.importers.inspect.manifests import EVAL_SET_NAME
+from forkline.importers.inspect.manifests import EVAL_SET_NAME, read_manifest
+from forkline.importers.model.imported_log import ManifestEntry
+
+
+def download_eval_set(log_directory: str) -> list[ManifestEntry]:
+    """Return the tasks in the manifest of `log_directory`, which is a path or a URL."""
+    if "://" not in log_directory:
+        return read_manifest(Path(log_directory, EVAL_SET_NAME))
+    file_system, remote_directory = fsspec.core.url_to_fs(log_directory)
+    with tempfile.TemporaryDirectory() as directory:
+        path = Path(directory, EVAL_SET_NAME)
+        path.write_bytes(file_system.cat_file(f"{remote_directory.rstrip('/')}/{EVAL_SET_NAME}"))
+        return read_manifest(path)
 
 
 @contextlib.contextmanager

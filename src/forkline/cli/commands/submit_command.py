@@ -198,6 +198,8 @@ def _check_against_records(
     stored_parts = summary.list_scores(imports.name, parts[0].metric)
     if parts[0].metric == DEFAULT_METRIC:
         _select_unaliased_metrics(stored_parts, parts)
+        if run.metric is None:
+            _select_source_metrics(stored_parts, parts)
     check_pooled_scores([*stored_parts, *parts], options)
     if not options.has_planned_repeats:
         check_worker_jobs(summary, source.files.logs)
@@ -228,6 +230,19 @@ def _select_unaliased_metrics(
     for part in unaliased_parts:
         if test_ids.issuperset(part.test_ids):
             part.metric = part.definition.offered_metrics[0]
+
+
+def _select_source_metrics(
+    stored_parts: list["DefinedScores"], parts: list["DefinedScores"]
+) -> None:
+    """Select in the `stored_parts` without an alias the metric that `parts` alias in their task."""
+    names = {(part.definition.kind, part.definition.task): part.source_metric for part in parts}
+    for part in stored_parts:
+        definition = part.definition
+        name = names.get((definition.kind, definition.task))
+        has_default = DEFAULT_METRIC in (*definition.source_metrics, *definition.offered_metrics)
+        if name and definition.task and name in definition.offered_metrics and not has_default:
+            part.metric = name
 
 
 def _label_run(
@@ -310,6 +325,23 @@ def _has_task_without_alias(client: "Client", run: "RunInfo", source: "FileSourc
     )
 
 
+def _has_all_tests_with_alias(client: "Client", run: "RunInfo", source: "FileSource") -> bool:
+    """Return whether `run` holds every test of the logs with the alias `DEFAULT_METRIC`.
+
+    The submission may then be a repetition, which needs the alias to keep its record IDs.
+    """
+    from forkline.cli.sources.run_imports import probe_run_imports
+
+    groups = probe_run_imports(client, run, reads_all=True).build_summary().groups
+    aliased_test_ids = {
+        test_id
+        for definition, _, test_ids, _ in groups
+        if DEFAULT_METRIC in definition.source_metrics
+        for test_id in test_ids
+    }
+    return all(aliased_test_ids.issuperset(log.selected_scores) for log in source.files.logs)
+
+
 def _adapt_to_run(
     client: "Client",
     source: "FileSource",
@@ -329,7 +361,12 @@ def _adapt_to_run(
         has_unknown_keys = options.score_key and not any(log.offered_metrics for log in logs)
         has_several = has_unknown_keys or any(len(log.scores) > 1 for log in logs)
         if "metric" in run_arguments or (
-            has_several and not (run and _has_task_without_alias(client, run, source))
+            has_several
+            and (
+                run is None
+                or not _has_task_without_alias(client, run, source)
+                or _has_all_tests_with_alias(client, run, source)
+            )
         ):
             source.files.alias_metric(DEFAULT_METRIC)
     for name, value in required.items():

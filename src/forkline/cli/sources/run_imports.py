@@ -25,16 +25,16 @@ class _RecordFields(msgspec.Struct):
 _DECODER = msgspec.json.Decoder(_RecordFields)
 
 
-def probe_run_imports(client: Client, run: RunInfo) -> ImportedRecords:
-    """Return the imported records among the first `PROBED_RECORD_COUNT` of `run`."""
+def probe_run_imports(client: Client, run: RunInfo, reads_all: bool = False) -> ImportedRecords:
+    """Return the imported records of `run`: of its first `PROBED_RECORD_COUNT`, or `reads_all`."""
     try:
-        return _read_records(client, run)
+        return _read_records(client, run, reads_all)
     except UnavailableError:
         # An export in progress ends if the records move into their archive.
-        return _read_records(client, run)
+        return _read_records(client, run, reads_all)
 
 
-def _read_records(client: Client, run: RunInfo) -> ImportedRecords:
+def _read_records(client: Client, run: RunInfo, reads_all: bool) -> ImportedRecords:
     imports, record_count = ImportedRecords(f"run {run.run_id!r}"), 0
     with contextlib.closing(client.export_ndjson(run.run_id, raw=True)) as chunks:
         for chunk in chunks:
@@ -44,6 +44,6 @@ def _read_records(client: Client, run: RunInfo) -> ImportedRecords:
                     record.worker_id, record.scores, record.metadata, record.trial, record.retry
                 )
             record_count += len(lines)
-            if record_count >= PROBED_RECORD_COUNT:
+            if record_count >= PROBED_RECORD_COUNT and not reads_all:
                 break
     return imports

@@ -1,6 +1,5 @@
 """The checks that scores mean the same, whether they are in logs, tables or a run's records."""
 
-import re
 from collections.abc import Collection, Hashable, Iterator, Mapping, Sequence
 
 from forkline.errors import ConflictError
@@ -16,8 +15,6 @@ from forkline.records.record_layout import DEFAULT_METRIC
 _SHARD_SETTINGS = ("task_args.", "dataset.", "environment.")
 # A task computes these from its arguments.
 _DERIVED_SETTINGS = ("solver", "sandbox")
-# A task can take its judge as an argument, which then appears among no scorer's options.
-_JUDGE_SETTING = re.compile(r".*[._](judge|grader|grading)(_(model|llm|prompt|template))?(_name)?")
 
 
 def _has_same_definition(first: DefinedScores, second: DefinedScores) -> bool:
@@ -134,8 +131,10 @@ def _have_different_graders(first: DefinedScores, second: DefinedScores) -> bool
 def _check_scoring(first: DefinedScores, second: DefinedScores, options: ImportOptions) -> None:
     a, b = first.definition, second.definition
     names = _list_differences(a.scoring, b.scoring)
-    if a.scoring and b.scoring:  # It is empty if the import waived it, or was by 0.4.0.
-        names += filter(_JUDGE_SETTING.fullmatch, _list_differences(a.settings, b.settings))
+    judges_a, judges_b = a.select_judge_settings(), b.select_judge_settings()
+    # `scoring` is empty if the import waived it, or was by 0.4.0.
+    if a.scoring and b.scoring and judges_a is not None and judges_b is not None:
+        names += sorted({name for name, _ in judges_a.items() ^ judges_b.items()})
     names = _select_recorded_names(names, a, b)
     hashes = {
         part.definition.scorer_options.get(part.scorer_metric or "") for part in (first, second)

@@ -125,7 +125,9 @@ def _collect_identities(log: ImportedLog, options: ImportOptions) -> Identities:
 def _remove_waived_fields(definition: ScoreDefinition, options: ImportOptions) -> ScoreDefinition:
     """Clear the fields that `options` declare not to matter, so that later gates skip them too."""
     if options.allow_mixed_models:
-        definition = msgspec.structs.replace(definition, model=None, settings={})
+        definition = msgspec.structs.replace(
+            definition, model=None, settings={}, judge_settings=definition.select_judge_settings()
+        )
     if options.allow_mixed_models or options.has_planned_repeats:
         definition = msgspec.structs.replace(definition, is_model_required=False)
     if options.allow_mixed_scoring:

@@ -15,6 +15,8 @@ SETTINGS_VERSION = 3
 NAMES_ADDED_IN_VERSION_3: dict[InputKind, re.Pattern[str]] = {
     "agent harness result": re.compile(r"(config|environment)\..*"),
 }
+# A task can take its judge as an argument, which then appears among no scorer's options.
+_JUDGE_SETTING = re.compile(r".*[._](judge|grader|grading)(_(model|llm|prompt|template))?(_name)?")
 # An imported record with at least this retry stands for scores that its finished log will have.
 # It is above the creation time of any log, in milliseconds.
 PROVISIONAL_RETRY = MAX_RETRY // 2
@@ -51,6 +53,8 @@ class ScoreDefinition(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=T
     is_model_required: bool = False  # that job names no model, and no option waives the check
     settings: dict[str, str] = {}  # hashes, because a model's arguments may hold a secret
     settings_version: int = 1
+    # What `select_judge_settings` returned before `--allow-mixed-models` cleared `settings`.
+    judge_settings: dict[str, str] | None = None
     scoring: dict[str, str] = {}  # hashes of the task's settings that turn a response into a score
     reducer: str | None = None
     epoch_count: int | None = None
@@ -69,6 +73,12 @@ class ScoreDefinition(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=T
     zeroed_metrics: list[str] = []  # by name in the file: those with an error that is stored as 0
     cluster_by: str | None = None  # the tag by which the log clusters its own standard error
     test_id: Literal["content", "name"] | None = None
+
+    def select_judge_settings(self) -> dict[str, str] | None:
+        """Return the settings that are part of the scoring, or None if they are unknown."""
+        if not self.settings:
+            return self.judge_settings
+        return {name: x for name, x in self.settings.items() if _JUDGE_SETTING.fullmatch(name)}
 
 
 class ImportDescription(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
