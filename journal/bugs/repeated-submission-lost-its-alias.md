@@ -11,3 +11,6 @@
 **Cost.** A submission with several metrics reads all records of a run that holds its task without the alias. In such a mixed run, `score` covers only the shards that have it, so gates name the scorer.
 
 **Test.** `test_submission_that_is_repeated_after_a_live_shard_adds_no_record`.
+
+**Still open.** Record IDs still depend on the run's state in two cases, which a further tester found. Another worker's alias on the same tests gives one to a repeated
+submission; this fix caused that, but it is rarer than the old bug. And one live log in a directory removes the alias of all its logs. Both are in `tests/known_issues/test_live_marks_and_aliases.py`.

@@ -11,6 +11,9 @@
 **Still open.** `inspect eval easy hard` has no manifest. Inspect AI's `RunStart` has only the tasks' names, and no log has a key for its name alone, so a later log could not meet such a mark.
 The test is `test_evaluation_that_ends_before_a_task_starts_is_refused`.
 
+A further tester found two more cases, which are in `tests/known_issues/test_live_marks_and_aliases.py`. A second model gets no marks: its task can start before the first model's,
+whose ID is then not stable. And the marks' keys have the task's index, so a set that resumes with an inserted task is now refused. We keep the fix, because the old bug was a wrong pass.
+
 **Cost.** One read of the manifest, and further marks, for each start of a set's first task.
 
 **Test.** `test_log_outside_its_eval_set_needs_the_other_tasks`.
