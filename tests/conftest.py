@@ -20,8 +20,16 @@ from forkline.storage.disk import LocalDisk
 from tests.cli.command_fixtures import open_client, run_command, run_on_cluster, write_records
 from tests.float_sums import ban_float_sums
 from tests.node_fork_server import fork_or_spawn_process
+from tests.record_senders import stop_record_senders
 
-__all__ = ["ban_float_sums", "open_client", "run_command", "run_on_cluster", "write_records"]
+__all__ = [
+    "ban_float_sums",
+    "open_client",
+    "run_command",
+    "run_on_cluster",
+    "stop_record_senders",
+    "write_records",
+]
 
 # These test a node's start, depend on its duration, or need a different hash seed in each node.
 NEW_INTERPRETER_PATHS = ("tests/node/", "tests/faults/", "tests/cluster/test_reproducibility.py")
